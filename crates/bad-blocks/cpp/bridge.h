@@ -28,6 +28,7 @@ bool quorate_survives(const Watcher* watcher, Bytes failure);
 void quorate_release_watcher(const Watcher* watcher);
 void quorate_rest(const Rest* rest, bool is_flush);
 void quorate_release_rest(const Rest* rest);
+void quorate_copy_manifest(Bytes folder);
 // Appends text to a Rust `String`.
 void quorate_append(void* text, Bytes more);
 }

@@ -1,5 +1,5 @@
-// The ordinary file system, with three changes: nothing is deleted from a folder whose state is in doubt, only
-// a limited number of tables and blob files are open at once, and a read can decline to wait (`at_once.h`).
+// The ordinary file system, with four changes: nothing is deleted from a folder whose state is in doubt, each manifest gets
+// a copy, only a limited number of tables and blob files are open at once, and a read can decline to wait (`at_once.h`).
 
 #include <sys/resource.h>
 #include <sys/uio.h>
@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "at_once.h"
+#include "bridge.h"
 #include "env/io_posix.h"
 #include "rocksdb/env.h"
 #include "rocksdb/file_system.h"
@@ -255,7 +256,9 @@ class GuardedFiles : public FileSystemWrapper {
   IOStatus RenameFile(const std::string& from, const std::string& to, const IOOptions& options,
                       IODebugContext* debug) override {
     IOStatus status = target()->RenameFile(from, to, options, debug);
-    return to.ends_with("/CURRENT") ? doubts_.Note(FolderOf(to), status) : status;
+    if (!to.ends_with("/CURRENT")) return status;
+    if (status.ok()) quorate_copy_manifest(Lend(FolderOf(to)));
+    return doubts_.Note(FolderOf(to), status);
   }
 
   IOStatus DeleteFile(const std::string& path, const IOOptions& options, IODebugContext* debug) override {

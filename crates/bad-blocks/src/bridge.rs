@@ -2,7 +2,7 @@
 
 #![allow(unsafe_code, reason = "this is the boundary to C++")]
 
-use std::ffi::{c_int, c_void};
+use std::ffi::{OsStr, c_int, c_void};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -95,7 +95,7 @@ pub fn guard_compactions(database: &mut Options, watcher: Arc<dyn Watcher>) {
 
 /// Keeps a database from deleting any file once a sync of its folder has failed, and from holding more tables and
 /// blob files open than a quarter of the process's limit. A read of [guarded tables](guard_tables) that is limited to the cache
-/// relies on this, to take only what the kernel has in memory.
+/// relies on this, to take only what the kernel has in memory. It also keeps [a copy of the manifest](crate::read_manifest_copy).
 pub fn guard_files(database: &mut Options) {
     // SAFETY: the options are borrowed exclusively.
     unsafe { quorate_guard_files(database.as_raw_ptr()) }
@@ -168,6 +168,13 @@ unsafe extern "C" fn quorate_release_watcher(watcher: *mut Arc<dyn Watcher>) {
 unsafe extern "C" fn quorate_release_rest(rest: *mut Rest) {
     // SAFETY: it comes from `pace`, and C++ releases it once.
     drop(unsafe { Box::from_raw(rest) });
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn quorate_copy_manifest(folder: Bytes) {
+    // SAFETY: the bytes are lent for this call.
+    let folder = unsafe { folder.to_vec() };
+    _ = crate::manifest_copy::write(Path::new(OsStr::from_bytes(&folder)));
 }
 
 #[unsafe(no_mangle)]

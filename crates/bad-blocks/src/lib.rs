@@ -15,6 +15,7 @@
 
 mod blob_file;
 mod bridge;
+mod manifest_copy;
 
 use std::path::Path;
 
@@ -23,6 +24,7 @@ pub use bridge::{
     CheckedCache, blob_files, drop_cached_blocks, guard_compactions, guard_files, guard_tables, pace,
     rewrite_table, table_may_hold,
 };
+pub use manifest_copy::{MANIFEST_COPY, read_manifest_copy};
 
 /// How the failure of a compaction begins, if it has failed because a [`Watcher`] refused a gap.
 pub const GAP_REFUSED: &str = "Corruption: a table has an unreadable gap";

@@ -213,6 +213,21 @@ fn put_orders(folder: &Path, dir: &str, orders: impl IntoIterator<Item = u32>, t
     }
 }
 
+/// Bug 3084.
+#[test]
+fn a_store_is_restored_without_its_manifest() {
+    let folder = TempDir::new().unwrap();
+    let folder = folder.path();
+    put_orders(folder, "quorate-data", [1], "tables");
+    put_orders(folder, "quorate-data", [2], "log");
+    crate::lost_groups::files(folder, "MANIFEST").iter().for_each(|it| std::fs::remove_file(it).unwrap());
+    let said = quorate(folder, "restore-store --dir quorate-data").unwrap();
+    assert!(!said.contains("may be missing"), "{said}");
+    let _server = Server::start(folder, &[]);
+    let found = quorate(folder, "get Order/1 Order/2").unwrap();
+    assert!(found.contains("tables-1-") && found.contains("log-2-"), "{found}");
+}
+
 /// Bug 4190.
 #[tokio::test]
 async fn no_id_comes_twice_after_an_older_copy_has_stood_in_for_an_unreadable_store() {
@@ -222,8 +237,10 @@ async fn no_id_comes_twice_after_an_older_copy_has_stood_in_for_an_unreadable_st
     allocate().await;
     copy_folder(&folder.join("quorate-data"), &folder.join("copy"));
     let lost = allocate().await;
-    output_of(Command::new("sh").args(["-c", "rm quorate-data/state/MANIFEST*"]).current_dir(folder))
-        .unwrap();
+    output_of(
+        Command::new("sh").args(["-c", "cd quorate-data/state && rm MANIFEST* FILES"]).current_dir(folder),
+    )
+    .unwrap();
     quorate(folder, "restore-store --dir quorate-data --from copy/state").unwrap();
     assert_ne!(allocate().await, lost);
 }

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::Write;
 use std::path::Path;
 
 use bytes::Bytes;
+use quorate_bad_blocks::read_manifest_copy;
 use quorate_protocol::GroupId;
 use rocksdb::DB;
 
@@ -56,6 +58,16 @@ impl Source {
         // `CURRENT` only names a manifest, and if it has been lost, that was the newest. RocksDB's own way of doing
         // without it must not be used: that silently opens a column family as empty if it lacks a file.
         let named = fs::read_to_string(from.join(CURRENT)).unwrap_or_default();
+        if let Some(copied) = read_manifest_copy(from, named.trim_end()) {
+            // A manifest that begins with its copy is sound so far, and may have grown since.
+            let path = state.join(named.trim_end());
+            if !fs::read(&path).is_ok_and(|own| own.starts_with(&copied)) {
+                // One that cannot be read has been linked, and its original must stay as it is.
+                _ = fs::remove_file(&path);
+                fs::File::create_new(path)?.write_all(&copied)?;
+                manifests.push(named.trim_end().into());
+            }
+        }
         let manifest = manifests.iter().max_by_key(|&name| (name == named.trim_end(), name.len(), name));
         let manifest = manifest.ok_or_else(|| Error::Damaged("its list of files is missing".into()))?;
         fs::write(state.join(CURRENT), format!("{manifest}\n"))?;

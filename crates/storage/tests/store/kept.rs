@@ -1,8 +1,9 @@
 //! A damaged store is kept, and can be put back.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
+use quorate_bad_blocks::MANIFEST_COPY;
 use quorate_protocol::{Disk, Record, ReplicaStatus, Shard, Slot, Stop};
 use quorate_storage::{
     Error, IDENTITY, Reach, Restored, Store, delete_kept_stores, kept_stores, restore, set_aside,
@@ -69,6 +70,39 @@ fn finding_a_store_damaged_deletes_none_of_its_tables() {
             "cut to {length}"
         );
     }
+}
+
+/// Bug 3084.
+#[test]
+fn a_missing_or_spoiled_manifest_costs_a_restored_store_nothing() {
+    let ways: [fn(&Path); 3] =
+        [|it| fs::remove_file(it).unwrap(), |it| fs::write(it, "").unwrap(), flip_the_middle];
+    for spoil in ways {
+        let (dir, held) = in_good_standing();
+        let kept = set_aside(dir.path()).unwrap();
+        spoil(&manifest_of(&kept));
+        let (disk, restored) = put_back(dir, &kept);
+        assert!(restored.losses.is_empty() && contents(&disk.store).unwrap() == held, "{restored:?}");
+    }
+}
+
+#[test]
+fn an_outdated_or_spoiled_copy_does_not_stand_in_for_the_manifest() {
+    let (dir, _) = in_good_standing();
+    let outdated = fs::read(dir.path().join("state").join(MANIFEST_COPY)).unwrap();
+    let dir = Fixture::open(dir).close();
+    let kept = set_aside(dir.path()).unwrap();
+    fs::remove_file(manifest_of(&kept)).unwrap();
+    let is_refused =
+        || restore(dir.path(), &kept, &OPTIONS).is_err_and(|it| it.to_string().contains("list of files"));
+    flip_the_middle(&kept.join(MANIFEST_COPY));
+    assert!(is_refused());
+    fs::write(kept.join(MANIFEST_COPY), outdated).unwrap();
+    assert!(is_refused());
+}
+
+fn manifest_of(store: &Path) -> PathBuf {
+    store.join(fs::read_to_string(store.join("CURRENT")).unwrap().trim_end())
 }
 
 #[test]

@@ -4,21 +4,7 @@ use std::fs;
 
 use tempfile::TempDir;
 
-use crate::lost_groups::files;
 use crate::serve::{Server, quorate};
-
-#[test]
-#[should_panic(expected = "known issue 3084:")]
-fn known_issue_3084_a_store_is_restored_without_its_manifest() {
-    let folder = TempDir::new().unwrap();
-    let (folder, server) = (folder.path(), Server::start(folder.path(), &[]));
-    quorate(folder, "put User/ada name=Lovelace").unwrap();
-    drop(server);
-    files(folder, "MANIFEST").iter().for_each(|manifest| fs::remove_file(manifest).unwrap());
-    quorate(folder, "restore-store --dir quorate-data").expect("known issue 3084: nothing is saved");
-    let _server = Server::start(folder, &[]);
-    assert!(quorate(folder, "get User/ada").unwrap().contains("Lovelace"));
-}
 
 #[test]
 #[should_panic(expected = "known issue 3085:")]
