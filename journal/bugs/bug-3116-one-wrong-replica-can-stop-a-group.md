@@ -8,6 +8,14 @@
 
 **The cause.** Two replicas that are behind the trimmed logs take the wrong replica's state while the two right ones are away. Their rechecks stop the group. When all are back, three copies are wrong and two are right, so neither side has a majority of executions.
 
-**What is left.** Counting failed rechecks as witnesses would need their digests in the histories, which is a new message. It was not tried. In the second case, a copy that is replaced has had nothing confirmed beyond the state that replaces it, so no acknowledged write is lost.
+**The fix.** Two witnesses settle a difference if every region has answered, and all that differ hold one copy, which none has confirmed, and which all of them but one have failed to repeat in a recheck.
+Two executions then stand against one, and no answer can have rested on the one. The histories already told of failed rechecks, so no message changes. An outvoted copy counts as one that has failed, since a restart forgets its recheck.
 
-**The tests.** `known_issue_3116_one_wrong_replica_stops_no_group_once_all_regions_are_back`, which is expected to fail.
+Counting failed rechecks as witnesses would need their digests, which is a new message. Ruling with a region away lost too: that region may hold the confirmation, or an operator's choice.
+A wrong replica beside a silent region therefore stops the group until that is back.
+
+In the second case, a copy that is replaced has had nothing confirmed beyond the state that replaces it, so no acknowledged write is lost.
+
+**The tests** are the scripts `divergence/failed_rechecks_leave_a_mistake_alone` and `divergence/copies_that_are_rechecked_do_not_outvote_the_truth`. The second used to require the stop, and now requires five right copies.
+
+**The cost.** None. A node of version 12 does not know the rule, and may stay stopped as before.
