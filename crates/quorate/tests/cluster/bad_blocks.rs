@@ -311,6 +311,9 @@ async fn an_export_does_not_take_the_older_copy_of_a_lost_group() {
     let first = (1..=GROUPS).min_by_key(|&id| quorate_entity::group_of(&root(id)).unwrap()).unwrap();
     preload(&rig, (1..=GROUPS).map(|group| (group, 2, 10))).await;
     eventually("every region has them", async || rig.verifies()).await;
+    // Applied entries become durable with the next vote. Otherwise the last region would have no copy at all.
+    insist(async || rig.client(UsWest).mark(1, 1).await).await;
+    eventually("it has voted", async || rig.verifies()).await;
     to_nodes(&rig, &[UsWest], |node| Fault::Kill { node }).await;
     let (client, last) = (rig.client(UsEast), crate::client::put_noise(first, 1, 20_000));
     insist(async || client.commit(None, vec![last.clone()]).await).await;
@@ -335,6 +338,7 @@ async fn an_export_does_not_take_the_older_copy_of_a_lost_group() {
     let export = rig.try_command("export --project test --kind Part --no-wait --group-by-group");
     drop(rig);
     let (lines, said) = (String::from_utf8_lossy(&export.stdout), String::from_utf8_lossy(&export.stderr));
-    // Known issue 3071: in some runs the sound groups are left out too.
-    assert!(!export.status.success() && (lines.lines().count() as i64) < GROUPS, "{said}");
+    let lost = quorate_entity::group_of(&root(first)).unwrap().to_string();
+    assert!(!export.status.success() && said.contains(&lost), "{said}");
+    assert_eq!(lines.lines().count() as i64, GROUPS - 1, "{said}");
 }

@@ -6,12 +6,11 @@ mod pages;
 
 use std::io::ErrorKind;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use prost::Message;
 use quorate_entity::pb;
-use quorate_entity::scan::{ScanGroupsRequest, ScanGroupsResponse, position};
+use quorate_entity::scan::{ScanGroupsRequest, position};
 use quorate_json::Form;
 
 use super::groups::Selection;
@@ -21,10 +20,6 @@ use super::{Common, tree};
 use crate::client::Client;
 use crate::output::{printable, remark};
 use destination::Destination;
-
-/// A stopped group is often served again within seconds.
-const AWAIT_STOPPED_FOR: Duration = Duration::from_secs(10);
-const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// Write entities as JSON lines, in Datastore's own form, for `quorate import`.
 ///
@@ -89,6 +84,7 @@ pub fn run(Args { keys, output, resume, no_wait, group_by_group, selection, comm
         (common.target.connect()?, ScanGroupsRequest { with_entities: true, ..selection.request(&common) });
     let mut destination = Destination::open(output.as_deref(), &scan, resume)?;
     let arrived = if no_wait { Ok(Vec::new()) } else { await_messages(&client, &common.project) };
+    let mut uncovered = arrived.as_ref().cloned().unwrap_or_default();
     // A stopped sender or receiver must not keep all other groups from being written.
     let (proceeding, arrived) = match arrived {
         Err(error) if !error.downcast_ref().is_some_and(quorate_api::RpcStatus::may_pass) => {
@@ -97,19 +93,21 @@ pub fn run(Args { keys, output, resume, no_wait, group_by_group, selection, comm
         arrived => (Ok(()), arrived.and_then(|senders| check_none_stopped(&senders))),
     };
     let exported = proceeding.and_then(|()| {
-        if arrived.is_err() {
-            destination.forbid_resuming()?;
-        }
         if group_by_group {
             destination.give_up_time();
         } else {
-            scan.read_time = destination.time(|| find_time(&client, &keys, &scan))?;
+            scan.read_time = destination.time(|| find_time(&client, &keys, &scan, &mut uncovered))?;
+        }
+        if arrived.is_err() || !uncovered.is_empty() {
+            destination.forbid_resuming()?;
         }
         match keys.is_empty() {
-            true => export_groups(&client, scan, &mut destination)?,
+            true => export_groups(&client, scan, &uncovered, &mut destination)?,
             false => export_keys(&client, &keys, &scan, &mut destination)?,
         }
-        arrived.context("it may lack queued messages (--no-wait goes without them)")
+        arrived.context("it may lack queued messages (--no-wait goes without them)")?;
+        check_none_stopped(&uncovered)
+            .context("it may lack the last writes of groups that were stopped as it began")
     });
     let exported = exported.map_err(|error| match format!("{error:#}").contains("read_time") {
         true => error.context("the export's time can no longer be read (--group-by-group goes without one)"),
@@ -126,42 +124,32 @@ pub fn run(Args { keys, output, resume, no_wait, group_by_group, selection, comm
     Ok(())
 }
 
-fn find_time(client: &Client, keys: &[pb::Key], scan: &ScanGroupsRequest) -> Result<u64> {
+fn find_time(
+    client: &Client,
+    keys: &[pb::Key],
+    scan: &ScanGroupsRequest,
+    uncovered: &mut Vec<u128>,
+) -> Result<u64> {
     let scans = match keys {
         [] => vec![scan.clone()],
         [_] => return Ok(0),
         _ => keys.iter().map(|key| moment::scan_of(&scan.project_id, key)).collect::<Result<_>>()?,
     };
-    moment::covering(client, scans)
+    moment::covering(client, scans, uncovered)
 }
 
 /// A queued message is an entity only once it has arrived. Any group may have sent one to those that are exported.
 /// Returns the stopped groups, which cannot tell.
 fn await_messages(client: &Client, project: &str) -> Result<Vec<u128>> {
-    let (mut stopped, mut first_met) = (Vec::new(), None);
-    let mut request = ScanGroupsRequest { start: vec![0], kind: "__outbox__".into(), ..Default::default() };
-    while !request.start.is_empty() {
-        let page =
-            client.insist_unless(project, "scanGroups", &request, |it| pages::stopped_group(it).is_some());
-        if let Some(group) = page.as_ref().err().and_then(pages::stopped_group) {
-            if first_met.get_or_insert_with(Instant::now).elapsed() < AWAIT_STOPPED_FOR {
-                std::thread::sleep(LOOK_EVERY);
-            } else {
-                stopped.push(group);
-                request.start = (group + 1).to_be_bytes().into();
-            }
-            continue;
-        }
-        let page: ScanGroupsResponse = page.context(
-            "cannot make sure that all queued messages have arrived (--no-wait goes without them)",
-        )?;
+    let (project_id, kind) = (project.into(), "__outbox__".into());
+    let request = ScanGroupsRequest { project_id, kind, start: vec![0], ..Default::default() };
+    let stopped = pages::each(client, &request, &[], |page| {
         if !page.has_waited {
             remark!("Until `quorate cluster upgrade`, an export lacks the messages that are still queued.");
-            break;
         }
-        request.start = page.next;
-    }
-    Ok(stopped)
+        page.has_waited
+    });
+    stopped.context("cannot make sure that all queued messages have arrived (--no-wait goes without them)")
 }
 
 fn export_keys(
@@ -182,7 +170,12 @@ fn export_keys(
     Ok(())
 }
 
-fn export_groups(client: &Client, scan: ScanGroupsRequest, destination: &mut Destination) -> Result<()> {
+fn export_groups(
+    client: &Client,
+    scan: ScanGroupsRequest,
+    awaited: &[u128],
+    destination: &mut Destination,
+) -> Result<()> {
     let (start, end) =
         (position(&scan.start)?, if scan.end.is_empty() { u128::MAX } else { position(&scan.end)? });
     let (mut progress, mut reached) = (Progress::new(), destination.resumes_at().unwrap_or(start));
@@ -194,17 +187,14 @@ fn export_groups(client: &Client, scan: ScanGroupsRequest, destination: &mut Des
         stopped.extend(chunk.stopped);
         destination.write(&chunk, &mut progress, Some((reached - start) as f64 / (end - start) as f64))
     })?;
-    let began = Instant::now();
-    while !stopped.is_empty() && began.elapsed() < AWAIT_STOPPED_FOR {
-        std::thread::sleep(LOOK_EVERY);
-        for group in std::mem::take(&mut stopped) {
-            let only = ScanGroupsRequest { end: (group + 1).to_be_bytes().into(), ..scan.clone() };
-            pages::read(client, &only, group..group + 1, |chunk| {
-                stopped.extend(chunk.stopped);
-                destination.write(&Chunk { next: None, ..chunk }, &mut progress, None)
-            })?;
-        }
-    }
+    let stopped = pages::retry(&scan, stopped, awaited, |only, range| {
+        let mut stopped = Vec::new();
+        pages::read(client, &only, range, |chunk| {
+            stopped.extend(chunk.stopped);
+            destination.write(&Chunk { next: None, ..chunk }, &mut progress, None)
+        })?;
+        Ok(stopped)
+    })?;
     check_none_stopped(&stopped).context("some groups are left out, and all others are written")
 }
 

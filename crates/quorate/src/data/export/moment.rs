@@ -10,26 +10,29 @@ use crate::client::Client;
 use crate::output::remark;
 
 /// A time that covers every write to the groups of these scans that has been acknowledged. It is 0 if the cluster can name none.
-pub fn covering(client: &Client, scans: Vec<ScanGroupsRequest>) -> Result<u64> {
-    let mut time = 0;
+/// The groups that cannot be read are added to `uncovered`.
+pub fn covering(client: &Client, scans: Vec<ScanGroupsRequest>, uncovered: &mut Vec<u128>) -> Result<u64> {
+    let (mut time, mut stopped) = (Some(0), Vec::new());
     for scan in scans {
-        let mut request = ScanGroupsRequest { with_entities: false, ..scan };
-        loop {
-            let (page, stopped) = super::pages::ask(client, &request)?;
-            if page.covered_by == 0 && stopped.is_none() {
-                remark!(
-                    "This export shows each group at its own moment, because the cluster awaits `quorate cluster upgrade`, \
-                     or wrong clocks have left a group with a version in the future."
-                );
-                return Ok(0);
-            }
-            (time, request.start) = (time.max(page.covered_by), page.next);
-            if request.start.is_empty() {
-                break;
-            }
+        stopped.extend(super::pages::each(
+            client,
+            &ScanGroupsRequest { with_entities: false, ..scan },
+            uncovered,
+            |page| {
+                time = time.filter(|_| page.covered_by != 0).map(|time| page.covered_by.max(time));
+                time.is_some()
+            },
+        )?);
+        if time.is_none() {
+            remark!(
+                "This export shows each group at its own moment, because the cluster awaits `quorate cluster upgrade`, \
+                 or wrong clocks have left a group with a version in the future."
+            );
+            return Ok(0);
         }
     }
-    Ok(time)
+    uncovered.extend(stopped);
+    Ok(time.unwrap_or(0))
 }
 
 /// The scan of one key's group.

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::mpsc::{SyncSender, sync_channel};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use quorate_entity::scan::{ScanGroupsRequest, ScanGroupsResponse, position};
@@ -19,6 +20,9 @@ const SLICES_AT_ONCE: usize = 6;
 const CHUNKS_AHEAD: usize = 2;
 /// A slice should give about this many bytes of JSON.
 const SLICE_BYTES: u128 = 2 << 20;
+/// A stopped group is often served again within seconds.
+const AWAIT_STOPPED_FOR: Duration = Duration::from_secs(10);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// Hands all entities of the groups in `range` to `take`. The end of the range is that of the `scan`.
 pub fn read(
@@ -72,15 +76,16 @@ fn read_slice(client: &Client, mut request: ScanGroupsRequest, chunks: &SyncSend
     Ok(())
 }
 
-/// The position of the stopped group for which a page has failed. A page fails only for its first group.
-pub fn stopped_group(error: &anyhow::Error) -> Option<u128> {
+/// The position of the group for which a page has failed. A page fails only for its first group. Any reason counts as a
+/// stop, because no node can always tell that a group is lost.
+fn stopped_group(error: &anyhow::Error) -> Option<u128> {
     let message = error.downcast_ref::<quorate_api::RpcStatus>()?.to_string();
-    let (before, _) = message.split_once(&format!(" cannot be read: {}", quorate_node::STOPPED))?;
+    let (before, _) = message.split_once(" cannot be read: ")?;
     u128::from_str_radix(before.rsplit(' ').next()?, 16).ok()
 }
 
 /// Asks for a page. If its first group is stopped, it returns that, and an empty page that ends after it.
-pub fn ask(client: &Client, request: &ScanGroupsRequest) -> Result<(ScanGroupsResponse, Option<u128>)> {
+fn ask(client: &Client, request: &ScanGroupsRequest) -> Result<(ScanGroupsResponse, Option<u128>)> {
     let is_stopped = |error: &anyhow::Error| stopped_group(error).is_some();
     let error = match client.insist_unless(&request.project_id, "scanGroups", request, is_stopped) {
         Ok(page) => return Ok((page, None)),
@@ -95,6 +100,46 @@ pub fn ask(client: &Client, request: &ScanGroupsRequest) -> Result<(ScanGroupsRe
         ScanGroupsResponse { next: next.map(Vec::from).unwrap_or_default(), ..Default::default() },
         Some(group),
     ))
+}
+
+/// Hands the pages of a scan to `take`, for as long as that returns true. Returns the groups that have stayed stopped.
+pub fn each(
+    client: &Client,
+    scan: &ScanGroupsRequest,
+    awaited: &[u128],
+    mut take: impl FnMut(&ScanGroupsResponse) -> bool,
+) -> Result<Vec<u128>> {
+    let mut pass = |mut request: ScanGroupsRequest| {
+        let mut all_stopped = Vec::new();
+        loop {
+            let (page, stopped) = ask(client, &request)?;
+            all_stopped.extend(stopped);
+            if (stopped.is_none() && !take(&page)) || page.next.is_empty() {
+                return Ok(all_stopped);
+            }
+            request.start = page.next;
+        }
+    };
+    retry(scan, pass(scan.clone())?, awaited, |only, _| pass(only))
+}
+
+/// Has `read` try the scan of each `stopped` group again for some time, unless all have been `awaited` in vain before.
+/// Both return the groups that are still stopped.
+pub fn retry(
+    scan: &ScanGroupsRequest,
+    mut stopped: Vec<u128>,
+    awaited: &[u128],
+    mut read: impl FnMut(ScanGroupsRequest, Range<u128>) -> Result<Vec<u128>>,
+) -> Result<Vec<u128>> {
+    let began = Instant::now();
+    while stopped.iter().any(|group| !awaited.contains(group)) && began.elapsed() < AWAIT_STOPPED_FOR {
+        std::thread::sleep(LOOK_EVERY);
+        for group in std::mem::take(&mut stopped) {
+            let [start, end] = [group, group + 1].map(|it| it.to_be_bytes().into());
+            stopped.extend(read(ScanGroupsRequest { start, end, ..scan.clone() }, group..group + 1)?);
+        }
+    }
+    Ok(stopped)
 }
 
 /// Returns where the next page begins, if there is one.
