@@ -205,7 +205,9 @@ fn survey(
             return Ok(Survey { next: Some(from), ..survey });
         }
         let reply = examine(store, group, &request.read, time, unsettled.contains(&group));
-        let reply = match store.unless_foreign(group, Realm::of_project(request.read.tenant()), reply) {
+        let realm = Realm::of_project(request.read.tenant());
+        let reply = match store.unless_foreign(group, realm, reply) {
+            Ok(Some(None)) if store.is_foreign(group, realm) => Some(Reply::default()),
             Err(Error::GroupDamaged(_)) => None,
             reply => reply?.unwrap_or_else(|| Some(Reply::default())),
         };

@@ -242,6 +242,13 @@ pub fn shared_version(txn: &Txn) -> Option<u64> {
     }
 }
 
+/// Whether the transaction only records which other group decides it.
+pub fn is_referral(txn: &Txn) -> bool {
+    // Those that are large are none, and are not worth unpacking.
+    let unpacked = (txn.body.len() < 256).then_some(txn).and_then(unseal).and_then(unpack);
+    unpacked.and_then(|it| Body::decode(&it)?.1.proposal?.referral).is_some()
+}
+
 /// What a step says of the other groups that it concerns.
 pub enum Dealing {
     /// The primary locks for this transaction, which has these other participants.

@@ -19,6 +19,7 @@ mod window;
 
 pub use apply::{Applied, Observer, apply, apply_observed};
 pub use budget::{Budget, Interrupt, Work};
+pub(crate) use commit::is_referral;
 pub use commit::{Commit, Dealing, Format, dealing, proposed_entities, shared_version};
 pub use dedup::DedupTable;
 pub use deletions::{DeletionPage, KEPT_DELETIONS, deleted_since};

@@ -307,17 +307,35 @@ async fn transactions_commit_while_a_hidden_group_is_stopped() {
     .await;
 }
 
+/// Bug 3859.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 3859:")]
-async fn known_issue_3859_a_stopped_group_without_entities_holds_up_no_other_project() {
+async fn a_stopped_group_without_entities_holds_up_no_other_project() {
     let (rig, hidden) = with_a_hidden_group().await;
-    let is_refused = crate::open::ever(async |_| {
-        try_to_stop(&rig, hidden).await;
-        insist(async || commit_tally(&rig.client(UsEast), 1).await).await;
-        count(&rig.node(UsEast).endpoint, "shop", "Order").await.is_err()
-            && metric(rig.node(UsEast), "quorate_groups_stopped").await > 0
+    stop(&rig, hidden).await;
+    assert_eq!(insist(async || count(&rig.node(UsEast).endpoint, "shop", "Order").await).await, 0);
+    assert!(rig.try_command("export --project shop").status.success());
+    assert!(metric(rig.node(UsEast), "quorate_groups_stopped").await > 0);
+}
+
+async fn stop(rig: &Rig, group: GroupId) {
+    eventually("both other regions have stopped the group", async || {
+        try_to_stop(rig, group).await;
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        let stopped = [UsEast, UsCentral].map(|region| metric(rig.node(region), "quorate_groups_stopped"));
+        !join_all(stopped).await.contains(&0)
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 3859:")]
+async fn known_issue_3859_a_stopped_group_that_was_copied_without_entities_holds_up_no_other_project() {
+    let (rig, hidden) = with_a_hidden_group().await;
+    rig.forget_logs().await;
+    rig.refill_each_disk().await;
+    stop(&rig, hidden).await;
+    insist(async || commit_tally(&rig.client(UsEast), 1).await).await;
+    let answer = count(&rig.node(UsEast).endpoint, "shop", "Order").await;
     drop(rig);
-    assert!(!is_refused, "known issue 3859: its query is refused");
+    answer.expect("known issue 3859: its query is refused");
 }

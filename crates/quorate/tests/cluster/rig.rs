@@ -74,6 +74,23 @@ impl Rig {
         old.for_each(|file| std::fs::remove_file(file).unwrap());
     }
 
+    /// Restarts the nodes until no log has what they had applied.
+    pub async fn forget_logs(&self) {
+        for node in self.nodes.iter().cycle().take(3 * self.nodes.len()) {
+            self.inject(Fault::Kill { node: node.name.clone() }).await;
+            self.delete_old_log(node.region);
+            self.mend().await;
+        }
+    }
+
+    /// Has each node in turn recover on an empty disk.
+    pub async fn refill_each_disk(&self) {
+        for node in &self.nodes {
+            self.inject(Fault::Wipe { node: node.name.clone() }).await;
+            self.mend().await;
+        }
+    }
+
     /// Heals the network, starts every node that is down, and waits until all are ready.
     pub async fn mend(&self) {
         self.inject(Fault::Heal).await;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quorate_entity::global::Realm;
 use quorate_entity::is_entity;
-use quorate_protocol::GroupId;
+use quorate_protocol::{Entry, GroupId};
 
 use super::remains;
 use crate::engine::layout::{self, Family, State};
@@ -20,7 +20,10 @@ use crate::memory::usage::Class;
 use crate::parts::Parts;
 use crate::{Error, Result, Store, View};
 
-/// The realm that a checkpoint stores with a group's changes. A group has none until it has had a client's entity.
+/// How the ids of the groups begin in which the cluster counts and reserves ids. That of its map is all zeros.
+const OWN_GROUPS: &[u8] = b"quorate ";
+
+/// The realm that a checkpoint stores with a group's changes.
 pub fn after(parts: &Parts, group: GroupId, changes: &GroupChanges) -> Option<Realm> {
     let by_record = || {
         let mut rows = changes.record.as_ref().filter(|record| record.is_sound())?.rows();
@@ -30,7 +33,7 @@ pub fn after(parts: &Parts, group: GroupId, changes: &GroupChanges) -> Option<Re
         let rows = changes.rows.iter().filter_map(|rows| rows.runs().ok()).flatten().flatten();
         Realm::of_entity(group, &rows.filter(|row| is_entity(row.key())).find_map(|row| row.open().ok()?)?)
     };
-    by_record().or_else(by_rows).or(changes.realm).or_else(|| stored(parts, group))
+    by_record().or_else(by_rows).or(changes.realm).or_else(|| stored(parts, group)).or(changes.project)
 }
 
 /// A failure is left for other reads to report, since no bad block may stop a checkpoint.
@@ -41,6 +44,14 @@ pub fn stored(parts: &Parts, group: GroupId) -> Option<Realm> {
         .get_pinned_cf(parts.engine.family(Family::Groups), layout::head_key(group))
         .ok()??;
     postcard::from_bytes::<(State, Option<Realm>)>(&value).ok()?.1
+}
+
+impl GroupChanges {
+    /// Keeps the project that these entries of the group show.
+    pub(crate) fn note_project(&mut self, entries: &[Entry]) {
+        let mut txns = entries.iter().flat_map(|entry| entry.txns.iter());
+        self.project = self.project.or_else(|| txns.find_map(Realm::of_txn));
+    }
 }
 
 impl Memory {
@@ -61,12 +72,19 @@ impl Memory {
 }
 
 impl Store {
-    /// Whose a group is, if this store has seen an entity of it. It reads none of the group's rows.
+    /// Whose a group is, if this store has seen an entity or an entry that tells. It reads none of the group's rows.
     pub fn owner(&self, group: GroupId) -> Option<Realm> {
         let memory = self.parts.memory_of(group);
-        let noted = memory.change_sets().find_map(|set| set.find(memory.shard_of(group), group).0?.realm);
+        let changes = || memory.change_sets().filter_map(|set| set.find(memory.shard_of(group), group).0);
+        let (noted, project) = (changes().find_map(|it| it.realm), changes().find_map(|it| it.project));
         drop(memory);
-        noted.or_else(|| stored(&self.parts, group))
+        noted.or_else(|| stored(&self.parts, group)).or(project)
+    }
+
+    /// Whether a group is known to lie outside the realm, even if its rows cannot show that.
+    pub fn is_foreign(&self, group: GroupId, realm: Realm) -> bool {
+        let is_own = group == GroupId([0; _]) || group.0.starts_with(OWN_GROUPS);
+        is_own || self.owner(group).is_some_and(|own| !own.overlaps(realm))
     }
 
     /// Has the next checkpoint store the realm of a group that has none, since version 12 has last written it.
@@ -92,7 +110,10 @@ impl Store {
     pub fn unless_foreign<T>(&self, group: GroupId, realm: Realm, read: Result<T>) -> Result<Option<T>> {
         // Version 12 has stored no realms.
         let by_rows = || Realm::of_group(group, &remains::beneath_mark(&self.parts, group).ok()?.0).ok()?;
-        let is_foreign = || self.owner(group).or_else(by_rows).is_some_and(|own| !own.overlaps(realm));
+        let is_foreign = || {
+            self.is_foreign(group, realm)
+                || self.owner(group).or_else(by_rows).is_some_and(|own| !own.overlaps(realm))
+        };
         match read {
             Err(Error::GroupDamaged(_)) if is_foreign() => Ok(None),
             read => read.map(Some),
@@ -104,7 +125,7 @@ impl Store {
 mod tests {
     use quorate_entity::pb::key::{PathElement, path_element::IdType};
     use quorate_entity::{Commit, Mutation, Scope, pb, tenant_of};
-    use quorate_protocol::{Entry, Head, Slot, TxnId};
+    use quorate_protocol::{Head, Slot, TxnId};
 
     use super::*;
     use crate::{Options, Reach};

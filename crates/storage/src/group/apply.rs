@@ -385,7 +385,7 @@ impl<'a> Decided<'a> {
         is_in_use: bool,
         point: impl FnOnce(&mut Memory, &mut State),
     ) -> Result<Advanced> {
-        let Decided { lock, digests_before, before, write, outcomes, window, work, .. } = self;
+        let Decided { lock, entries, digests_before, before, write, outcomes, window, work, .. } = self;
         let (group, mut after, mut displaced) = (lock.group, before, None);
         let window = Some(window).filter(Window::is_worth_keeping);
         if digests_before.is_empty() {
@@ -396,7 +396,9 @@ impl<'a> Decided<'a> {
                 let state = &mut record.expect("an apply changes the record").state;
                 point(memory, state);
                 after = *state;
-                memory.active.touch(memory.shard_of(group), group).slots += digests_before.len() as u64;
+                let changes = memory.active.touch(memory.shard_of(group), group);
+                changes.slots += digests_before.len() as u64;
+                changes.note_project(entries);
                 displaced = window.and_then(|window| memory.windows.keep(group, after.digest, window));
                 if let Some(mut cached) = memory.cache.peek_mut(&group) {
                     cached.note_digests(digests_before.iter().map(|&(digest, _)| digest));

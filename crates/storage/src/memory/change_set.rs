@@ -21,6 +21,8 @@ pub struct GroupChanges {
     pub record: Option<GroupRecord>,
     /// Whose the group is, in case no row that has changed still shows that.
     pub realm: Option<Realm>,
+    /// Whose project it is by its entries, in case it has never had an entity.
+    pub project: Option<Realm>,
     /// For each of the group's two generations.
     pub rows: [ChangedRows; 2],
     /// How many entries have made them.

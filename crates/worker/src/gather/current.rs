@@ -247,7 +247,9 @@ impl Worker {
         if !lagging.is_empty() {
             let (store, query) = (self.shared.store.clone(), query.clone());
             let is_foreign = move |group| {
-                let by_rows = store.view(group, Reach::Disk).and_then(|view| query.rules_out(&view, group));
+                let by_rows = store.view(group, Reach::Disk).and_then(|view| {
+                    Ok(query.rules_out(&view, group)? || store.is_foreign(group, query.realm()))
+                });
                 store.unless_foreign(group, query.realm(), by_rows)
             };
             let sift = move || {

@@ -158,8 +158,11 @@ impl Worker {
             let mut sifted = Sifted::default();
             for &group in &groups {
                 let ending = &Ending::of(group);
-                let own = (store.view(group, Reach::Disk))
-                    .and_then(|view| Ok((!guard.query.rules_out(&view, group)?).then_some(view)));
+                let own = store.view(group, Reach::Disk).and_then(|view| {
+                    let is_foreign =
+                        guard.query.rules_out(&view, group)? || store.is_foreign(group, guard.query.realm());
+                    Ok((!is_foreign).then_some(view))
+                });
                 // Another project's group must neither abort the transaction nor hold it up.
                 if let Some(Some(view)) =
                     store.unless_foreign(group, guard.query.realm(), own).map_err(ending)?

@@ -198,11 +198,13 @@ impl Run<'_> {
     fn is_foreign(&self, view: &View) -> Result<bool, Error> {
         let (query, group) = (&self.search.query, view.group());
         let is_past = query.time().is_some() && version_of(view)? > query.time();
-        if !is_past || Realm::of_group(group, view)?.is_some() {
-            return query.rules_out(view, group);
+        let is_ruled_out = query.rules_out(view, group)?;
+        if Realm::of_group(group, view)?.is_some() || (is_ruled_out && !is_past) {
+            return Ok(is_ruled_out);
         }
-        if let Some(owner) = self.store.owner(group) {
-            return Ok(!owner.overlaps(query.realm()));
+        let is_foreign = self.store.is_foreign(group, query.realm());
+        if is_foreign || !is_past || self.store.owner(group).is_some() {
+            return Ok(is_foreign);
         }
         let mut entries = self.store.logged(group, view.head().applied)?.take(ENTRIES_TO_TELL_BY);
         let owner = entries.find_map(|(_, entry)| entry.txns.iter().find_map(|txn| txn.owner()));

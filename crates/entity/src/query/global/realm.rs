@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use quorate_protocol::{GroupId, Tenant};
+use quorate_protocol::{GroupId, Tenant, Txn};
 use serde::{Deserialize, Serialize};
 
 use super::{GlobalQuery, Metadata, row_prefix};
@@ -10,6 +10,7 @@ use crate::message::Partition;
 use crate::ordered::Edge;
 use crate::rows::try_scan;
 use crate::stored::Stored;
+use crate::write::is_referral;
 use crate::{Rows, codec, tenant_of};
 
 /// A project, or one namespace of one of its databases, as hashes. It only serves to rule groups out, so a collision costs only work.
@@ -45,6 +46,12 @@ impl Realm {
             Ok(ControlFlow::Break(()))
         })?;
         Ok(realm)
+    }
+
+    /// That of the group whose log has this transaction, if it tells. A referral goes only to its own project's groups.
+    pub fn of_txn(txn: &Txn) -> Option<Realm> {
+        let refers = || txn.tenant != Tenant::default() && is_referral(txn);
+        (txn.owner().is_some() || refers()).then(|| Realm::of_project(txn.tenant))
     }
 
     /// Whether a group can be in both.

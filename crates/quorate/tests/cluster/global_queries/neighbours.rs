@@ -135,7 +135,7 @@ async fn a_query_of_the_past_shows_its_own_emptied_group_and_passes_over_a_neigh
 }
 
 /// Queries a time before a neighbour deleted a root entity, once no log has that write.
-async fn query_before_a_forgotten_delete(has_existed: bool) -> tonic::Result<Vec<String>> {
+async fn query_before_a_forgotten_delete(has_existed: bool, is_copied: bool) -> tonic::Result<Vec<String>> {
     let (rig, mail, neighbour) = start().await;
     let session = client::key(&[("Session", 1)]);
     let commit = async |it: pb::Mutation| {
@@ -146,10 +146,9 @@ async fn query_before_a_forgotten_delete(has_existed: bool) -> tonic::Result<Vec
     }
     let time = mail.write([upsert("Note/1", &[])]).await;
     commit(build::mutation(pb::mutation::Operation::Delete(session))).await;
-    for node in rig.nodes.iter().cycle().take(3 * rig.nodes.len()) {
-        rig.inject(Fault::Kill { node: node.name.clone() }).await;
-        rig.delete_old_log(node.region);
-        rig.mend().await;
+    rig.forget_logs().await;
+    if is_copied {
+        rig.refill_each_disk().await;
     }
     let mail = Mail::at(&rig.nodes[0].endpoint).as_of(time);
     crate::open::insist(async || match mail.results(&all("Note", Vec::new(), &[])).await {
@@ -162,13 +161,18 @@ async fn query_before_a_forgotten_delete(has_existed: bool) -> tonic::Result<Vec
 /// Bug 4231. No checkpoint has seen the neighbour's entity.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_query_of_the_past_passes_over_a_neighbours_emptied_group_without_its_log() {
-    assert_eq!(query_before_a_forgotten_delete(true).await.unwrap(), ["Note/1"]);
+    assert_eq!(query_before_a_forgotten_delete(true, false).await.unwrap(), ["Note/1"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_query_of_the_past_passes_over_a_neighbours_group_that_never_had_an_entity() {
+    assert_eq!(query_before_a_forgotten_delete(false, false).await.unwrap(), ["Note/1"]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "known issue 4231:")]
-async fn known_issue_4231_a_query_of_the_past_passes_over_a_neighbours_group_that_never_had_an_entity() {
-    let answer = query_before_a_forgotten_delete(false).await;
+async fn known_issue_4231_a_query_of_the_past_passes_over_a_neighbours_group_that_was_copied_empty() {
+    let answer = query_before_a_forgotten_delete(false, true).await;
     assert_eq!(answer.expect("known issue 4231: a neighbour's group has failed the query"), ["Note/1"]);
 }
 
