@@ -174,11 +174,15 @@ func (d *Demo) Command(command string, arguments ...string) error {
 
 // Output runs a quorate command on this cluster, and returns its standard output.
 func (d *Demo) Output(command string, arguments ...string) ([]byte, error) {
-	var environment []string
-	if d.token != "" {
-		environment = []string{"QUORATE_TOKEN=" + d.token}
+	return output(d.tokenVariable(), d.binary, append([]string{command, "--dir", d.dir}, arguments...)...)
+}
+
+// tokenVariable is what a command needs in its environment to show the right token.
+func (d *Demo) tokenVariable() []string {
+	if d.token == "" {
+		return nil
 	}
-	return output(environment, d.binary, append([]string{command, "--dir", d.dir}, arguments...)...)
+	return []string{"QUORATE_TOKEN=" + d.token}
 }
 
 func run(program string, arguments ...string) error {

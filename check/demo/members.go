@@ -142,7 +142,8 @@ func (s *Storms) grow(region string) *member {
 // startSpare starts a node that joins, and is given nothing.
 func (s *Storms) startSpare(region string) *member {
 	s.note("start a spare in %s", region)
-	s.fail(run(s.demo.binary, "demo", "add-node", "--dir", s.demo.dir, region))
+	_, err := output(s.demo.tokenVariable(), s.demo.binary, "demo", "add-node", "--dir", s.demo.dir, region)
+	s.fail(err)
 	spare := s.welcome()
 	s.fail(s.awaitReady())
 	return spare

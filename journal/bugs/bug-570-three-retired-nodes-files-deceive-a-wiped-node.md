@@ -9,6 +9,14 @@ which had a list of tokens of their holder's own. It recovered from them, and th
 Asking for all four other regions would end recovery beside a dark region, and the files of four retired nodes would still deceive it. Only something outside the node's disk can tell it, and
 [a new authority](../../docs/security.md#if-a-key-was-stolen) does.
 
+Three more places for that knowledge were worked through, and none was built.
+
+| Place | Why it fails |
+|---|---|
+| Consent for joining, as for [bug 3060](bug-3060-a-nodes-certificate-joins-without-consent.md) | The members that answer give it, and here those are the thief's. Consent at the wiped node itself would end recovery without an operator |
+| Beside the freshness counter | By default that does not outlast a reboot. And a salvage may give a retirement up, so the record must yield to a later epoch, which the thief can begin with the same command |
+| The configuration or the certificates | The operator would have to change every node's files after each retirement. That is what a new authority is, and it also stops clients from trusting the key |
+
 **What is fixed: the token does not spread.** A node stores the peers that confirmed its list when it had no other ground to trust it, its *sponsors*, and names them whenever it speaks of tokens.
 A peer whose map shows them all retired takes nothing from that list, and its answer confirms nothing. Once the node's own map agrees, it discards the list and learns the true one. The peers do the judging because the thief is an admin at that node, and can keep its map ahead.
 

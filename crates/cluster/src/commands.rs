@@ -43,6 +43,11 @@ pub enum Command {
         /// The new number, or `None` for the default.
         at_once: Option<NonZeroU16>,
     },
+    /// Lets nodes that wait for an operator join as spares. For a member it changes nothing.
+    Admit {
+        /// Their names.
+        nodes: Vec<String>,
+    },
 }
 
 /// How far the cluster has got with the operator's orders.
@@ -52,7 +57,7 @@ pub struct Progress {
     pub version: u64,
     /// Replicas that are not yet where they should be.
     pub moves_left: usize,
-    /// Every member.
+    /// Every member, and then, as spares, the nodes that wait for an operator.
     pub nodes: Vec<Share>,
 }
 
@@ -84,6 +89,12 @@ impl ClusterMap {
             Command::Drain { nodes } => self.assign(nodes, Role::Spare)?,
             Command::Replace { node, with } => [self.replace(node, with.as_deref())?].into(),
             Command::Rebuild { node } => self.assign(std::slice::from_ref(node), Role::Absent)?,
+            Command::Admit { nodes } => {
+                match self.find_all(nodes)?.iter().position(|&id| self.is_retired(id)) {
+                    Some(retired) => return Err(retirement_notice(&nodes[retired])),
+                    None => BTreeSet::new(),
+                }
+            }
             Command::Rebalance => self.quorum().regions().collect(),
             Command::Pace { at_once } => {
                 self.moves_at_once = at_once.map_or(gentle_pace(self.places.len() as u16), NonZeroU16::get);
@@ -105,10 +116,13 @@ impl ClusterMap {
 
     /// The number of the member with that name, or a refusal for the operator.
     pub fn find(&self, name: &str) -> Result<NodeId, String> {
-        let member = self
-            .named(name)
-            .ok_or(format!("no node named {name} has joined; start it with `seeds` first"))?;
-        Ok(member.id)
+        match self.named(name) {
+            Some(member) => Ok(member.id),
+            None if self.applicants().iter().any(|it| it.name == name) => {
+                Err(format!("{name} has not been let in; give `quorate cluster admit {name}` first"))
+            }
+            None => Err(format!("no node named {name} has joined; start it with `seeds` first")),
+        }
     }
 
     /// [`ClusterMap::find`], for several names.
@@ -165,9 +179,11 @@ impl ClusterMap {
             Command::Rebuild { node } if census.has_answered(self.find(node)?) => {
                 Err(format!("{node} answers, so it needs no rebuild; drain it instead"))
             }
-            Command::Rebuild { .. } | Command::Drain { .. } | Command::Rebalance | Command::Pace { .. } => {
-                Ok(())
-            }
+            Command::Rebuild { .. }
+            | Command::Drain { .. }
+            | Command::Rebalance
+            | Command::Pace { .. }
+            | Command::Admit { .. } => Ok(()),
         }
     }
 

@@ -6,6 +6,7 @@
 
 #![warn(missing_docs)]
 
+mod applicants;
 mod breaks;
 mod census;
 mod commands;
@@ -21,6 +22,7 @@ mod placement;
 mod salvage;
 pub mod testing;
 
+pub use applicants::Applicant;
 pub use breaks::Breaks;
 pub use census::{Census, Holdings};
 pub use commands::{Command, Progress, Share, retirement_notice};

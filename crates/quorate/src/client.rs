@@ -52,6 +52,11 @@ pub struct Client {
 }
 
 impl Target {
+    /// The demo in that folder.
+    pub fn demo(dir: PathBuf, token: Option<String>) -> Target {
+        Target { endpoint: None, dir: Some(dir), via: None, token, ca: None }
+    }
+
     pub fn dir(&self) -> &Path {
         self.dir.as_deref().unwrap_or_else(|| {
             let [demo, serve] = [DEFAULT_DIR, DEFAULT_SERVE_DIR].map(Path::new);

@@ -6,6 +6,8 @@ use std::time::Duration;
 use anyhow::Result;
 use quorate_lab::{Cluster, Credentials, Demo, DemoOptions, GatewayInfo, NodeInfo, Region};
 
+use crate::client::Target;
+use crate::cluster::admit_new_node;
 use crate::output::{print, remark, say};
 
 /// How long `add-node` waits for its node to be ready.
@@ -35,6 +37,9 @@ enum Change {
         dir: PathBuf,
         /// The new node's region
         region: Region,
+        /// For a secure demo, an admin's token [default: the demo's own]
+        #[arg(long, env = "QUORATE_TOKEN", hide_env_values = true)]
+        token: Option<String>,
     },
 }
 
@@ -44,11 +49,17 @@ pub fn run(mut args: Args) -> Result<()> {
 }
 
 async fn start(args: Args) -> Result<()> {
-    if let Some(Change::AddNode { dir, region }) = args.change {
-        let cluster = Cluster::attach(dir).await?;
+    if let Some(Change::AddNode { dir, region, token }) = args.change {
+        let cluster = Cluster::attach(&dir).await?;
         let node = cluster.add_node(region).await?;
         // A node listens before it serves. One that a fault keeps from joining has been added all the same.
-        return match cluster.wait_for(vec![node.clone()], JOIN_TIMEOUT).await {
+        let joining = async {
+            if Credentials::of_demo(&dir).is_some() {
+                admit_new_node(&Target::demo(dir, token), &node.name, JOIN_TIMEOUT)?;
+            }
+            cluster.wait_for(vec![node.clone()], JOIN_TIMEOUT).await
+        };
+        return match joining.await {
             Ok(()) => say!("{} is up at {}", node.name, node.endpoint),
             Err(why) => say!("{} has been added at {}, but {why:#}", node.name, node.endpoint),
         };

@@ -7,22 +7,37 @@ use axum::extract::{Query, State};
 use axum::{Extension, Json};
 use http::StatusCode;
 use quorate_node::{Command, Damage, Error, LostShard, Member, Node, Progress, Upgrade};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use super::Refusal;
 use crate::auth::{Book, Keeper, Pass};
 
 const ORDER_TIMEOUT: Duration = Duration::from_secs(60);
 
-pub async fn progress(State(node): State<Arc<Node>>) -> Json<Progress> {
-    Json(node.membership().progress())
+/// The nodes of a cluster.
+#[derive(Serialize, Deserialize)]
+pub struct NodeList {
+    /// Their shares.
+    #[serde(flatten)]
+    pub progress: Progress,
+    /// The names of those that wait for an operator to let them in.
+    #[serde(default)]
+    pub waiting: Vec<String>,
+}
+
+fn list(node: &Node, progress: Progress) -> Json<NodeList> {
+    Json(NodeList { progress, waiting: node.map().applicants().into_iter().map(|it| it.name).collect() })
+}
+
+pub async fn progress(State(node): State<Arc<Node>>) -> Json<NodeList> {
+    list(&node, node.membership().progress())
 }
 
 pub async fn order(
     State(node): State<Arc<Node>>,
     caller: Option<Extension<Pass>>,
     Json(command): Json<Command>,
-) -> Result<Json<Progress>, Refusal> {
+) -> Result<Json<NodeList>, Refusal> {
     let before = node.map();
     let retiree = if let Command::Replace { node, .. } = &command { before.named(node) } else { None };
     // A retired node stops at once, so it could neither answer nor see to it that its peers have heard.
@@ -35,7 +50,7 @@ pub async fn order(
     if let Some((Extension(pass), retiree)) = caller.zip(retiree) {
         announce_retirement(&pass.keeper, retiree).await?;
     }
-    Ok(Json(progress))
+    Ok(list(&node, progress))
 }
 
 /// Succeeds when the retired node can no longer make a majority with nodes that take it for a member. Such a majority

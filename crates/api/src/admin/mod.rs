@@ -26,6 +26,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+pub use cluster::NodeList;
 pub use diverged::{KeptCopy, StoppedGroups};
 pub use group::{GroupLog, GroupReplica, LoggedSlot, ReplicaLog};
 pub use health::Health;

@@ -1,11 +1,11 @@
 //! A member's answer to a node with an empty disk. A known name gets its old number back, which takes
-//! no majority. A new name is added to the map as a spare.
+//! no majority. A new name is added to the map as a spare. Where certificates prove the names, that waits for an operator.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use quorate_cluster::{ClusterMap, Member};
+use quorate_cluster::{Applicant, ClusterMap, Member};
 use quorate_protocol::{Quorum, RegionId};
 use quorate_transport::frame::Connection;
 use quorate_transport::identity::Identity;
@@ -37,7 +37,12 @@ impl Membership {
         region: RegionId,
     ) {
         let answer = match self.enrol(&caller, region).await {
-            Ok(member) => self.admit(&member, &caller).await,
+            Ok(Some(member)) => self.admit(&member, &caller).await,
+            Ok(None) => JoinAnswer::Later(format!(
+                "an operator must let this node in, with `quorate cluster add {0}`, or as a spare with `quorate cluster \
+                 admit {0}`",
+                caller.name
+            )),
             Err(Error::Invalid(why)) => JoinAnswer::Refused(why.to_string()),
             Err(error) => JoinAnswer::Later(error.to_string()),
         };
@@ -59,17 +64,37 @@ impl Membership {
         JoinAnswer::Map(map, addresses, arrivals)
     }
 
-    async fn enrol(&self, caller: &Identity, region: RegionId) -> Result<Member, Error> {
+    /// The member that the caller is, or `None` while it waits for an operator.
+    async fn enrol(&self, caller: &Identity, region: RegionId) -> Result<Option<Member>, Error> {
         let address = caller.addresses.first().ok_or_else(|| Error::refusal("the node gave no address"))?;
-        let enrol = |map: &mut ClusterMap| map.enrol(&caller.name, region, address);
         if self.map().named(&caller.name).is_none() {
             if self.node.quorum() == Quorum::ONE {
                 return Err(Error::refusal(quorate_cluster::ONE_NODE_ONLY));
             }
-            self.change_map(Instant::now() + ENROL_TIMEOUT, enrol).await?;
+            self.enter(&Applicant { name: caller.name.clone(), region, address: address.clone() }).await?;
         }
         let mut map = ClusterMap::clone(&self.map());
-        enrol(&mut map).map_err(Error::refusal)?;
-        Ok(map.named(&caller.name).expect("it has just been enrolled").clone())
+        let member = map.named(&caller.name).cloned();
+        map.enrol(&caller.name, region, address).map_err(Error::refusal)?;
+        Ok(member)
+    }
+
+    /// Enters a new name in the map.
+    async fn enter(&self, applicant: &Applicant) -> Result<(), Error> {
+        let Applicant { name, region, address } = applicant;
+        let has_certificates = self.node.config.tls.is_some();
+        // Two processes of one name would otherwise change the map by turns.
+        if let Some(listed) = self.map().applicants().iter().find(|it| it.name.eq_ignore_ascii_case(name))
+            && has_certificates
+            && (listed == applicant
+                || (listed.address != *address && self.node.transport.finds(listed).await))
+        {
+            return Ok(());
+        }
+        let enter = |map: &mut ClusterMap| match has_certificates && map.cluster_version >= Applicant::SINCE {
+            true => map.list_applicant(applicant),
+            false => map.enrol(name, *region, address),
+        };
+        self.change_map(Instant::now() + ENROL_TIMEOUT, enter).await
     }
 }

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
+use quorate_api::admin::NodeList;
 use quorate_lab::{Cluster, Region};
 use quorate_node::{Command, Progress, Role, Share, Upgrade};
 
@@ -65,6 +66,12 @@ enum Action {
         #[arg(long, requires = "new")]
         region: Option<Region>,
     },
+    /// Let new nodes join as spares, which hold no shards. `add` and `replace --with` do this too
+    Admit {
+        /// Nodes that `quorate cluster list` shows as waiting
+        #[arg(required = true)]
+        nodes: Vec<String>,
+    },
     /// Move all shards off nodes, which can then be switched off
     Drain {
         /// Names from `quorate cluster list`
@@ -118,18 +125,21 @@ pub fn run(args: Args) -> Result<()> {
             }
             Command::Add { nodes }
         }
+        Action::Admit { nodes } => {
+            return show(&args.target.connect()?.post(PATH, &Command::Admit { nodes })?, args.json);
+        }
         Action::Drain { nodes } => Command::Drain { nodes },
         Action::Replace { node, with } => Command::Replace { node, with },
         Action::Rebalance => Command::Rebalance,
     };
     let client = args.target.connect()?;
     client.post::<Progress>(PATH, &command)?;
-    let mut progress = client.post(PATH, &Command::Pace { at_once: args.at_once })?;
+    let mut list: NodeList = client.post(PATH, &Command::Pace { at_once: args.at_once })?;
     if !args.no_wait {
-        progress = watch(&client, progress)
+        list.progress = watch(&client, list.progress)
             .context("the moves go on; `quorate cluster rebalance` waits for them")?;
     }
-    show(&progress, args.json)
+    show(&list, args.json)
 }
 
 /// Returns their names, once they have joined.
@@ -150,6 +160,17 @@ fn start_demo_nodes(target: &Target, regions: &[Region]) -> Result<Vec<String>> 
             None => return Ok(names),
         }
         std::thread::sleep(POLL_EVERY);
+    }
+}
+
+/// Lets a node in that has just been started, as soon as it has asked.
+pub fn admit_new_node(target: &Target, name: &str, max_wait: Duration) -> Result<()> {
+    let (client, began) = (target.connect()?, Instant::now());
+    loop {
+        match client.post::<Progress>(PATH, &Command::Admit { nodes: vec![name.into()] }) {
+            Err(_) if began.elapsed() < max_wait => std::thread::sleep(POLL_EVERY),
+            answer => return answer.map(drop),
+        }
     }
 }
 
@@ -190,18 +211,21 @@ fn upgrade(client: &Client, json: bool) -> Result<()> {
     }
 }
 
-fn show(progress: &Progress, json: bool) -> Result<()> {
+fn show(list: &NodeList, json: bool) -> Result<()> {
     if json {
-        return print_json(progress);
+        return print_json(list);
     }
+    let NodeList { progress, waiting } = list;
+    let lines = progress.nodes.iter().map(|node| node_line(node, waiting.contains(&node.name)));
     let heading = "NODE\tREGION\tPEER ADDRESS\tROLE\tSHARDS".to_owned();
     let moves =
         (progress.moves_left > 0).then(|| format!("{} replicas are still to move.", progress.moves_left));
-    print_table([heading].into_iter().chain(progress.nodes.iter().map(node_line)).chain(moves))
+    print_table([heading].into_iter().chain(lines).chain(moves))
 }
 
-fn node_line(Share { name, region, address, role, held, wanted, .. }: &Share) -> String {
+fn node_line(Share { name, region, address, role, held, wanted, .. }: &Share, is_waiting: bool) -> String {
     let role = match role {
+        Role::Spare if is_waiting => "waiting",
         Role::Active => "active",
         Role::Spare if *held > 0 => "draining",
         Role::Spare => "spare",

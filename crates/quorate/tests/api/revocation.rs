@@ -114,6 +114,13 @@ async fn start_serving(secure: &Secure, node: &NodeInfo) {
     until(|| log()[logged..].contains("serving")).await;
 }
 
+/// Starts a new node, and lets it in.
+pub async fn add_spare(secure: &Secure, region: quorate_lab::Region) -> quorate_lab::NodeInfo {
+    let spare = secure.running.demo.add_node(region).await.unwrap();
+    until(|| secure.running.try_command(&format!("cluster admit {}", spare.name)).status.success()).await;
+    spare
+}
+
 pub async fn heal(secure: &Secure) {
     inject(secure, Fault::Heal).await;
     secure.running.demo.ready(PATIENCE).await.unwrap();
@@ -215,7 +222,7 @@ async fn a_node_learns_of_a_revocation_although_its_neighbours_in_the_map_are_sw
     let (running, away) = (&secure.running, &secure.running.nodes[1]);
     // These come to stand 1, 2, 3, 4 and 8 places after `away`.
     for region in [away.region, away.region, away.region, away.region, running.nodes[4].region] {
-        let spare = running.demo.add_node(region).await.unwrap();
+        let spare = add_spare(secure, region).await;
         running.demo.ready(PATIENCE).await.unwrap();
         inject(secure, Fault::Kill { node: spare.name }).await;
     }
@@ -350,7 +357,7 @@ async fn a_provisional_revocation_at_a_node_without_shards_reaches_the_others() 
     let secure = &mut Secure::start().await;
     let (leaked, operator) = (&secure.token(ADMIN), &secure.token(ADMIN));
     let neighbour = secure.running.nodes[4].clone();
-    let spare = secure.running.demo.add_node(neighbour.region).await.unwrap();
+    let spare = add_spare(secure, neighbour.region).await;
     secure.running.nodes.push(spare);
     heal(secure).await;
     inject(secure, Fault::Kill { node: neighbour.name }).await;
@@ -370,7 +377,7 @@ async fn a_node_without_shards_restarts_itself_if_its_disk_was_too_full_for_a_to
     use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
     let secure = &mut Secure::start().await;
-    let spare = secure.running.demo.add_node(secure.running.nodes[4].region).await.unwrap();
+    let spare = add_spare(secure, secure.running.nodes[4].region).await;
     let pid = Pid::from_raw(spare.pid.unwrap() as i32);
     secure.running.nodes.push(spare);
     heal(secure).await;
@@ -425,7 +432,7 @@ async fn the_home_of_a_transaction_checks_the_token_of_a_commit_that_is_passed_t
 async fn an_heir_answers_for_the_tokens_of_a_retired_node_so_that_a_salvage_can_be_ordered() {
     let secure = &Secure::start().await;
     let (operator, nodes) = (&secure.token(ADMIN), &secure.running.nodes);
-    let heir = secure.running.demo.add_node(nodes[4].region).await.unwrap();
+    let heir = add_spare(secure, nodes[4].region).await;
     heal(secure).await;
     inject(secure, Fault::Kill { node: nodes[4].name.clone() }).await;
     let order = format!(r#"{{"replace":{{"node":{:?},"with":{:?}}}}}"#, nodes[4].name, heir.name);

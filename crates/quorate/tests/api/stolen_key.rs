@@ -18,7 +18,7 @@ use tonic::Code;
 
 use crate::BINARY;
 use crate::calls::add;
-use crate::revocation::{NEW_ADMIN, heal, inject, lose_counter, try_post, until, with_few_shards};
+use crate::revocation::{NEW_ADMIN, add_spare, heal, inject, lose_counter, try_post, until, with_few_shards};
 use crate::security::{Secure, trusting};
 
 async fn kill(secure: &Secure, node: &NodeInfo) {
@@ -73,7 +73,7 @@ async fn a_retired_nodes_files_plant_no_token_through_a_node_that_missed_the_ret
     let (thiefs_token, thiefs_list) = forge_list().await;
     let secure = &Secure::start().await;
     let (america, [missed, stolen]) = secure.running.nodes.split_last_chunk().unwrap();
-    let heir = &secure.running.demo.add_node(stolen.region).await.unwrap();
+    let heir = &add_spare(secure, stolen.region).await;
     heal(secure).await;
     let cut_from_america = async |node: &NodeInfo| {
         for other in america {
@@ -110,7 +110,7 @@ async fn a_second_retirement_is_incomplete_while_a_node_has_missed_both() {
     let [.., missed, first, second] = &secure.running.nodes[..] else { unreachable!() };
     let mut orders = Vec::new();
     for stolen in [first, second] {
-        let heir = secure.running.demo.add_node(stolen.region).await.unwrap();
+        let heir = add_spare(secure, stolen.region).await;
         orders.push(format!("cluster replace {} --with {}", stolen.name, heir.name));
     }
     heal(secure).await;
@@ -139,7 +139,7 @@ async fn known_issue_570_three_retired_nodes_files_plant_no_token_through_a_wipe
     let (backup, mut counters, mut heirs) =
         (|node: &NodeInfo| node.data.with_extension("backup"), vec![], vec![]);
     for node in stolen {
-        heirs.push(secure.running.demo.add_node(node.region).await.unwrap());
+        heirs.push(add_spare(secure, node.region).await);
     }
     heal(secure).await;
     for node in stolen {
@@ -320,7 +320,7 @@ fn accepts(node: &NodeInfo, authorities: &[u8], [cert, key]: &[Vec<u8>; 2]) -> b
 #[tokio::test(flavor = "multi_thread")]
 async fn after_the_remedy_for_a_stolen_key_no_node_accepts_the_thiefs_token_or_certificate() {
     let secure = &mut with_few_shards().await;
-    let heir = secure.running.demo.add_node(secure.running.nodes[4].region).await.unwrap();
+    let heir = add_spare(secure, secure.running.nodes[4].region).await;
     secure.running.nodes.push(heir);
     heal(secure).await;
     let (nodes, dir) = (secure.running.nodes.clone(), secure.running.dir.path().to_owned());

@@ -31,6 +31,7 @@ mod machines;
 mod majority;
 mod membership;
 mod narrow_links;
+mod newcomers;
 mod on_call;
 mod open;
 mod operator;

@@ -195,8 +195,10 @@ async fn a_new_nodes_files_let_it_join() {
     let _nodes = ["a-1", "b-1", "c-1", "a-2"].map(start);
     assert!(works("cluster create --config quorate-cluster/a-1.toml".into()));
     let token = std::fs::read_to_string(dir.path().join("quorate-cluster/root.token")).unwrap();
-    let at_new = format!("--endpoint {new}:8081 --ca quorate-cluster/certs/ca.pem --token {}", token.trim());
-    eventually("it takes its share", async || works(format!("cluster add a-2 {at_new}"))).await;
+    let [at_member, at_new] = [&b, &new].map(|host| {
+        format!("--endpoint {host}:8081 --ca quorate-cluster/certs/ca.pem --token {}", token.trim())
+    });
+    eventually("it takes its share", async || works(format!("cluster add a-2 {at_member}"))).await;
     assert!(works(format!("status --wait 60 {at_new}")));
 }
 

@@ -43,7 +43,8 @@ impl Keeping {
             Keeping { rig: rig.await, good: String::new(), revoked: Vec::new(), ids: BTreeSet::new() };
         it.good = it.token().await;
         it.revoke(it.token().await).await;
-        it.rig.demo.add_node(UsWest).await.unwrap();
+        let spare = it.rig.demo.add_node(UsWest).await.unwrap().name;
+        it.insist(&format!("cluster admit {spare}")).await;
         it.rig.mend().await;
         it.rig.to_named(&[RETIRED], KILL).await;
         it.insist(&format!("cluster replace {RETIRED}")).await;

@@ -9,7 +9,7 @@ use super::{Dialed, Greeted, HANDSHAKE_TIMEOUT, Purpose, Transport};
 use crate::identity::{Arrival, Identity, Refusal};
 use crate::peers::Peers;
 use crate::tripwire::Tripwire;
-use quorate_cluster::Member;
+use quorate_cluster::{Applicant, Member};
 
 impl Transport {
     /// Calls whichever member has that address, for [`Purpose::Locate`]. It looks first at who answers
@@ -32,6 +32,16 @@ impl Transport {
         let Greeted { peer, verdict, .. } =
             tokio::time::timeout(HANDSHAKE_TIMEOUT, probe).await.ok()?.ok()?;
         (verdict.is_none() && peer.membership.is_some()).then_some(peer)
+    }
+
+    /// Whether a process proves the applicant's name at its address. Nothing else that it says is believed.
+    pub async fn finds(&self, applicant: &Applicant) -> bool {
+        let probe = async {
+            let socket = self.connect(&applicant.address, Some(applicant.region)).await?;
+            self.greet(socket, None, Purpose::Probe).await
+        };
+        let greeted = tokio::time::timeout(HANDSHAKE_TIMEOUT, probe).await;
+        matches!(greeted, Ok(Ok(Greeted { peer, .. })) if peer.name == applicant.name)
     }
 
     /// Whether the process that a probe has found at `address` has another history than this node.
