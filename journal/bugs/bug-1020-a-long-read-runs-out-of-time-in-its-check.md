@@ -18,4 +18,5 @@ at most, and never delays one that takes longer by itself. A query that can retu
 
 **The cost.** A read whose evaluation takes over 0.75 s is not checked, and less is enough if it has waited for a thread or has a short deadline. That is now a part of [bug 502](bug-502-a-bit-flips-where-one-node-works-alone.md).
 
-**Since then** [a right answer has been put first](bug-502-a-bit-flips-where-one-node-works-alone.md), and the first option has replaced this fix and its test.
+**Since then** [a right answer has been put first](bug-502-a-bit-flips-where-one-node-works-alone.md), and the first option has replaced this fix.
+Its test is `a_long_read_beside_a_spare_thread_is_answered_in_the_time_of_one_evaluation`. The old one allowed half as much time again. A read without a spare core is still refused if it takes over half of its time.

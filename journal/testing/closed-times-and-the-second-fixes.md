@@ -26,7 +26,7 @@ An independent review of the changed tests found five.
 | `await_stamps` let any version pass under slow clocks | It bounds the version again |
 | That of a failing store after a wrong date checked only the lag | It now mends the store, and compares a restore with an export |
 | `a_snapshot_query_without_an_ancestor_does_not_go_backwards` passes if the neighbour refuses every query | **Still weaker.** The refusal is known issue 4604 |
-| No test requires that a long read beside a spare thread is answered in time (bug 1020) | **Still weaker** |
+| No test requires that a long read beside a spare thread is answered in time (bug 1020) | It has [one](../bugs/bug-1020-a-long-read-runs-out-of-time-in-its-check.md) since |
 | The tests of bug 4216 make one cut that depends on timing, where there were 20 exact ones | **Still weaker** |
 
 ## Runs that failed
