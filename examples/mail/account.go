@@ -3,7 +3,6 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"net/mail"
 	"strings"
@@ -96,8 +95,7 @@ func (a account) register(password string) error {
 			return nil
 		}
 		u.Subscribed = []string{inbox}
-		uid, err := firstUID(tx, a.root)
-		return cmp.Or(err, u.addFolder(tx, inbox, a.inbox(), uid))
+		return u.addFolder(tx, inbox, a.inbox())
 	})
 }
 

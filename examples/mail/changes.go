@@ -4,12 +4,12 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"log"
 	"net/http"
-	"slices"
 	"time"
 
 	"cloud.google.com/go/datastore"
@@ -21,7 +21,8 @@ import (
 // things, which the next call repeats.
 type changes struct {
 	version  int64
-	folder   folder // As it was beside those messages. It has no key if it is gone, or the group is unchanged.
+	validity int64 // It is 0 if the folder is gone, or the group is unchanged.
+	nextUID  int64 // No message below it is still to be shown.
 	written  []*message
 	deleted  []*datastore.Key
 	complete bool // Every message that is not in written has been deleted.
@@ -30,23 +31,24 @@ type changes struct {
 // repairsPerLook ends a look beside an import that goes on putting mail back.
 const repairsPerLook = 3
 
-func (a account) changesSince(folderKey *datastore.Key, since int64) (changes, error) {
-	c, r, err := a.look(folderKey, since)
-	for n := 0; n < repairsPerLook && err == nil && r.isDue(); n++ {
-		if err = r.carryOut(a, folderKey); err == nil || err == errNoTarget {
-			c, r, err = a.look(folderKey, 0)
+func (a account) changesSince(folderKey *datastore.Key, since int64) (c changes, err error) {
+	for range repairsPerLook {
+		var r repair
+		err = a.withLedger(folderKey, func() (err error) {
+			c, r, err = a.look(folderKey, since)
+			return err
+		})
+		if err != nil || !r.isDue() {
+			return c, err
+		} else if err = r.carryOut(a, folderKey); err != nil && err != errNoTarget {
+			return c, err
 		}
+		since, c.version = 0, 0
 	}
-	if len(r.renumbered) > 0 { // They stay hidden until the next look, which must see everything.
-		hidden := map[int64]bool{}
-		for _, key := range r.renumbered {
-			hidden[key.ID] = true
-		}
-		c.version, c.written = 0, slices.DeleteFunc(c.written, func(m *message) bool { return hidden[m.Key.ID] })
-	}
-	return c, err
+	return c, nil
 }
 
+// look reads the folder and its ledger in turn. One transaction over both would be aborted by every delivery.
 func (a account) look(folderKey *datastore.Key, since int64) (c changes, r repair, err error) {
 	version, err := a.version()
 	if err != nil || version == since {
@@ -55,30 +57,56 @@ func (a account) look(folderKey *datastore.Key, since int64) (c changes, r repai
 	if err := a.numberArrivals(folderKey); err != nil {
 		return c, r, err
 	}
+	var count counter
 	err = a.read(func(tx *txn) (err error) {
-		c, r = changes{version: version, complete: since == 0}, repair{}
-		if c.folder, r.savesFolder, err = trueFolder(tx, folderKey); err == datastore.ErrNoSuchEntity {
-			c.complete = true
-			return nil
-		} else if err != nil {
+		c = changes{version: version, complete: since == 0}
+		if count, err = readCounter(tx, folderKey); err != nil {
 			return err
 		}
-		written := datastore.NewQuery("Message").Ancestor(folderKey)
-		if !c.complete {
-			written = written.FilterField("__version__", ">", since)
-			if c.deleted, err = tx.query(deletedSince(folderKey, since), nil); err != nil {
-				return err
-			}
-		}
-		if _, err = tx.query(written, &c.written); err == nil && c.complete {
-			err = r.examine(tx, folderKey, c.written)
-		}
-		return err
+		return c.read(tx, folderKey, since)
 	})
+	isDeleted := err == datastore.ErrNoSuchEntity
 	if since != 0 && status.Code(err) == codes.OutOfRange { // The group has forgotten some deletions.
 		return a.look(folderKey, 0)
+	} else if err != nil && !isDeleted {
+		return c, r, err
 	}
-	return c, r, err
+	l, err := a.ledger(folderKey)
+	if isDeleted && err == nil {
+		if c.complete = true; l.isTrue {
+			err = a.record(l, 0, c.gone(l, l.Bound))
+		}
+		return c, r, err
+	} else if err != nil || !l.isTrue {
+		return c, r, cmp.Or(err, errNoLedger)
+	}
+	r = repair{count.fit(l), c.hideStrays(l)}
+	next := count.next()
+	if r.savesCounter { // Until then, a transaction may still give a UID that is to be skipped.
+		next = count.NextUID
+	}
+	c.validity, c.nextUID = count.Validity, count.NextUID
+	for _, m := range c.written {
+		c.nextUID = max(c.nextUID, m.Key.ID+1)
+	}
+	return c, r, a.record(l, 0, c.gone(l, next))
+}
+
+func (c *changes) read(tx *txn, folderKey *datastore.Key, since int64) (err error) {
+	written := datastore.NewQuery("Message").Ancestor(folderKey)
+	if !c.complete {
+		written = written.FilterField("__version__", ">", since)
+		c.deleted, err = tx.query(deletedSince(folderKey, since), nil)
+	}
+	if err == nil {
+		_, err = tx.query(written, &c.written)
+	}
+	if count := len(c.written); err == nil && c.complete {
+		if c.written, err = withBytes(tx, folderKey.Parent, c.written); len(c.written) < count {
+			c.version = 0 // The next look must see whether their bytes have come.
+		}
+	}
+	return err
 }
 
 func deletedSince(folderKey *datastore.Key, version int64) *datastore.Query {
@@ -91,15 +119,19 @@ type versioned struct {
 
 // version rises with every commit in the user's group.
 func (a account) version() (version int64, err error) {
-	err = a.read(func(tx *txn) error {
-		var groups []versioned
-		_, err := tx.query(datastore.NewQuery("__entity_group__").Ancestor(a.root), &groups)
-		if err == nil {
-			version = groups[0].Version
-		}
+	err = a.read(func(tx *txn) (err error) {
+		version, err = groupVersion(tx, a.root)
 		return err
 	})
 	return version, err
+}
+
+func groupVersion(tx *txn, root *datastore.Key) (int64, error) {
+	var groups []versioned
+	if _, err := tx.query(datastore.NewQuery("__entity_group__").Ancestor(root), &groups); err != nil || len(groups) == 0 {
+		return 0, err
+	}
+	return groups[0].Version, nil
 }
 
 // watch signals at once, and then whenever the user's group has changed, until ctx ends.

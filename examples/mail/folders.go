@@ -23,11 +23,12 @@ type folderName struct {
 
 type folder struct {
 	Key       *datastore.Key `datastore:"__key__"`
-	Validity  int64          // Tells this folder from any other that has had its name.
+	Validity  int64          // The counter is that of the ledger which has this.
 	NextUID   int64
+	SkipTo    int64     `datastore:",noindex"` // The next message gets at least this UID.
+	Follows   int64     `datastore:",noindex"` // The counter is above every UID that was given up to this version of the group.
 	FirstName string    `datastore:",noindex"` // It gets that name again if the user has none for it.
 	Written   time.Time `datastore:",noindex"`
-	version   time.Time // Only trueFolder sets it.
 }
 
 var (
@@ -38,45 +39,6 @@ var (
 )
 
 func (a account) inbox() *datastore.Key { return datastore.NameKey("Folder", inbox, a.root) }
-
-// editFolder runs a transaction whose first read is the folder. Rivals then take turns, and do not abort each other.
-func (a account) editFolder(key *datastore.Key, edit func(*txn, *folder) error) error {
-	var least folder
-	var isDue bool
-	// Within that transaction, these reads would conflict with every delivery.
-	err := a.read(func(tx *txn) (err error) {
-		least, isDue, err = trueFolder(tx, key)
-		return err
-	})
-	if err == nil {
-		err = a.transact(func(tx *txn) error {
-			var f folder
-			if err := tx.Get(key, &f); err != nil {
-				return err
-			}
-			before := f
-			err := f.correct(tx, least)
-			if err == nil {
-				err = edit(tx, &f)
-			}
-			if f != before || isDue {
-				tx.putDated(key, &f)
-			}
-			return err
-		})
-	}
-	if err == datastore.ErrNoSuchEntity {
-		return errNoTarget
-	}
-	return err
-}
-
-// add is the only source of UIDs. The counter commits with the message, so they rise and never repeat.
-func (f *folder) add(tx *txn, m *message) imap.UID {
-	tx.putDated(datastore.IDKey("Message", f.NextUID, f.Key), m)
-	f.NextUID++
-	return imap.UID(f.NextUID - 1)
-}
 
 func (u *user) find(name string) int {
 	return slices.IndexFunc(u.Folders, func(f folderName) bool { return f.Name == name })
@@ -94,13 +56,12 @@ func (u *user) checkNewName(name string) error {
 	return nil
 }
 
-func (u *user) addFolder(tx *txn, name string, key *datastore.Key, firstUID int64) error {
+func (u *user) addFolder(tx *txn, name string, key *datastore.Key) error {
 	if err := u.checkNewName(name); err != nil {
 		return err
 	}
 	u.Folders = append(u.Folders, folderName{name, key})
-	u.LastValidity = max(u.LastValidity+1, time.Now().Unix())
-	tx.putDated(key, &folder{Validity: u.LastValidity, NextUID: firstUID, FirstName: name})
+	tx.putDated(key, &folder{FirstName: name})
 	return nil
 }
 
@@ -116,7 +77,7 @@ func (a account) folderKey(name string, ifMissing error) (*datastore.Key, error)
 
 func (a account) create(name string) (*datastore.Key, error) {
 	key := datastore.NameKey("Folder", rand.Text(), a.root)
-	return key, a.editUser(func(tx *txn, u *user) error { return u.addFolder(tx, name, key, 1) })
+	return key, a.editUser(func(tx *txn, u *user) error { return u.addFolder(tx, name, key) })
 }
 
 func (a account) Create(name string, _ *imap.CreateOptions) error {
@@ -135,9 +96,11 @@ func (a account) Delete(name string) error {
 		err = a.editUser(func(tx *txn, u *user) error {
 			left = nil
 			_, err := tx.query(datastore.NewQuery("Message").Ancestor(key).Limit(batchSize), &left)
-			if isGone = len(left) == 0; isGone {
+			if isGone = err == nil && len(left) == 0; isGone {
 				u.Folders = slices.DeleteFunc(u.Folders, func(f folderName) bool { return f.Folder.Equal(key) })
-				tx.delete(key) // Without its counter, the folder takes no more messages.
+				var l *ledger
+				l, err = readLedger(tx, key)
+				tx.delete(append(l.stored, ledgerKey(key), key)...) // The folder then takes no more messages.
 			}
 			return err
 		})
@@ -176,6 +139,9 @@ func (a account) emptyInboxInto(name string) error {
 	target, err := a.create(name)
 	if err == nil {
 		_, err = a.move(messageKeys(all.written), target)
+	}
+	if err == nil { // This strikes their UIDs. If it fails, the next look does.
+		a.changesSince(a.inbox(), all.version)
 	}
 	return err
 }

@@ -78,7 +78,7 @@ func (s *imapSession) Status(name string, _ *imap.StatusOptions) (*imap.StatusDa
 		}
 		return new(uint32(len(entries))), &size
 	}
-	data := &imap.StatusData{Mailbox: name, UIDValidity: uint32(v.counter.Validity), UIDNext: imap.UID(v.counter.NextUID), NumRecent: new(uint32)}
+	data := &imap.StatusData{Mailbox: name, UIDValidity: uint32(v.validity), UIDNext: imap.UID(v.nextUID), NumRecent: new(uint32)}
 	data.NumMessages, data.Size = total(v.entries)
 	data.NumDeleted, data.DeletedStorage = total(filter(v.entries, deleted))
 	data.NumUnseen, _ = total(filter(v.entries, unseen))
@@ -91,7 +91,7 @@ func (s *imapSession) Select(name string, options *imap.SelectOptions) (*imap.Se
 		return nil, err
 	}
 	s.selected, v.readOnly = v, options.ReadOnly
-	data := &imap.SelectData{NumMessages: uint32(v.told), UIDValidity: uint32(v.counter.Validity), UIDNext: imap.UID(v.counter.NextUID)}
+	data := &imap.SelectData{NumMessages: uint32(v.told), UIDValidity: uint32(v.validity), UIDNext: imap.UID(v.nextUID)}
 	all := message{Flags: []imap.Flag{imap.FlagSeen, imap.FlagAnswered, imap.FlagFlagged, imap.FlagDeleted, imap.FlagDraft}}
 	for _, e := range slices.Backward(v.entries) {
 		all.changeFlags(adding(e.Flags...))
@@ -212,10 +212,13 @@ func (s *imapSession) Expunge(_ *imapserver.ExpungeWriter, uids *imap.UIDSet) er
 	if err == nil && uids != nil {
 		entries, err = s.pick(*uids)
 	}
+	if err == nil {
+		err = s.remove(messagesOf(filter(entries, deleted)), func(m *message) bool { return !m.has(imap.FlagDeleted) })
+	}
 	if err != nil {
 		return err
 	}
-	return s.remove(messagesOf(filter(entries, deleted)), func(m *message) bool { return !m.has(imap.FlagDeleted) })
+	return s.refresh() // This strikes their UIDs. No Poll follows a CLOSE.
 }
 
 func (s *imapSession) Copy(set imap.NumSet, name string) (*imap.CopyData, error) {

@@ -103,6 +103,24 @@ func TestAMessageBeyondTheLimitsIsOnePart(t *testing.T) {
 	c.is("SEARCH BODY hello", "* SEARCH 1 2 3 4 5 6")
 }
 
+// Bug 3705. This server would end if it needed more memory.
+func TestHostileMailIsServedWithinAGigabyte(t *testing.T) {
+	t.Parallel()
+	addresses, _ := start(t, "prlimit", fmt.Sprint("--data=", 1<<30), "env", "GOMAXPROCS=2", mailProgram, "serve", "-gateway", db.gateway, "-smtp=0", "-imap=0")
+	c := dialAt(t, addresses[1])
+	c.has("LOGIN "+newUser(t)+" "+running.Password, "t OK")
+	c.has("SELECT INBOX", "t OK")
+	c.has("APPEND INBOX {4000000000}", "t NO [TOOBIG]")
+	for _, text := range []string{
+		strings.Repeat(enclosing, 20_000) + note,
+		multipart("b", strings.Repeat("\r\n--b\r\n", 500_000)+note),
+	} {
+		c.has(appending(inbox, text), "t OK")
+		c.has("FETCH * (ENVELOPE BODYSTRUCTURE BODY.PEEK[1.1] BODY.PEEK[])", `BODYSTRUCTURE ("application" "octet-stream"`, text)
+	}
+	c.is("SEARCH TEXT hello", "* SEARCH 1 2")
+}
+
 // Bug 3708.
 func TestSearchAndFetchFindTextInOddMail(t *testing.T) {
 	_, c := withNotes(t, 0)

@@ -58,8 +58,12 @@ func (c *client) subjects() map[string]string {
 }
 
 // mbsync brings a Maildir up to date from a region, and returns its subjects. It fails if UIDVALIDITY has changed.
-func mbsync(t *testing.T, dir string, region int, address string) (subjects []string) {
-	host, port, _ := strings.Cut(running.Servers[region].IMAP, ":")
+func mbsync(t *testing.T, dir string, region int, address string) []string {
+	return mbsyncAt(t, dir, running.Servers[region].IMAP, address)
+}
+
+func mbsyncAt(t *testing.T, dir, server, address string) (subjects []string) {
+	host, port, _ := strings.Cut(server, ":")
 	configuration := fmt.Sprintf("FSync no\n\nIMAPStore far\nHost %s\nPort %s\nUser %s\nPass %s\nSSLType None\nAuthMechs LOGIN\nTimeout 0\n\n"+
 		"MaildirStore near\nInbox %s/inbox\n\nChannel mail\nFar :far:\nNear :near:\nCreate Near\nExpunge Near\nSyncState *\n",
 		host, port, address, running.Password, dir)

@@ -32,7 +32,8 @@ func TestNoCommitDeletesMoreThanTheStoreAllows(t *testing.T) {
 			m := newMessage(time.Now())
 			uid := must(a.append(trash, m, []byte(note))).UID
 			m.Size = maxMessageSize
-			must(db.client.Put(t.Context(), datastore.IDKey("Message", int64(uid), trash), m))
+			must(db.client.PutMulti(t.Context(), m.chunkKeys(everything), make([]chunk, len(m.chunkKeys(everything)))))
+			must(db.client.Put(t.Context(), must(a.ledger(trash)).key(int64(uid)), m))
 		}
 		c.has("SELECT Trash", "* 24 EXISTS")
 		c.is(`STORE 1:* +FLAGS.SILENT (\Deleted)`)

@@ -1,167 +1,153 @@
-// Noticing what an operator has put back, with `quorate restore --group` or `quorate import`.
-//
-// Those take a folder's counter back, and bring messages back under UIDs that were expunged. Mail programs would
-// fetch neither such a message nor new mail with a used UID. The group's record of deletions shows both.
-// But that record is short, so folders and messages also say when this server wrote them.
+// What follows a restore, an import or a salvage. A message whose UID is gone by the ledger gets a new one,
+// and a ledger that may itself be old gets a new UIDVALIDITY.
 
 package main
 
 import (
-	"cmp"
+	"crypto/rand"
+	"errors"
 	"fmt"
+	"maps"
+	mathrand "math/rand/v2"
 	"slices"
 	"time"
 
 	"cloud.google.com/go/datastore"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+	"github.com/emersion/go-imap/v2"
 )
 
-const (
-	// A commit's version is later than its request by less than this. If not, mail programs only fetch mail again.
-	longestCommit = 10 * time.Second
-	// A folder that gets a new UIDVALIDITY skips so many UIDs, lest a later import overwrite new mail.
-	skippedUIDs = 1 << 20
-)
+var errNoLedger = errors.New("the folder has no ledger that is known to be true")
 
-// isPutBack says whether an entity got its version long after this server wrote what it holds.
-// Versions that a fast clock has left in the future say nothing of that.
-func isPutBack(written, version time.Time) bool {
-	return !written.IsZero() && version.Sub(written) > longestCommit && time.Until(version) < longestCommit
-}
+// A salvaged store doubts even new ledgers for a moment.
+const renewalsInARow = 5
 
-// versions returns when each entity of a kind in a folder was last written, by the id in its key.
-func versions(tx *txn, kind string, folderKey *datastore.Key) (map[int64]time.Time, error) {
-	var found []versioned
-	keys, err := tx.query(datastore.NewQuery(kind).Ancestor(folderKey).Project("__version__"), &found)
-	times := map[int64]time.Time{}
-	for n, key := range keys {
-		times[key.ID] = time.UnixMicro(found[n].Version)
-	}
-	return times, err
-}
-
-// expunged returns the UIDs whose deletion the group remembers, and whether it remembers all since some time.
-func expunged(tx *txn, folderKey *datastore.Key, since time.Time) (uids map[int64]bool, isWhole bool, err error) {
-	_, err = tx.query(deletedSince(folderKey, max(1, since.UnixMicro())).Limit(1), nil)
-	if isWhole = err == nil; !isWhole && status.Code(err) != codes.OutOfRange {
-		return nil, false, err
-	}
-	keys, err := tx.query(deletedSince(folderKey, 0), nil)
-	uids = map[int64]bool{}
-	for _, key := range keys {
-		uids[key.ID] = true // Only messages have ids.
-	}
-	return uids, isWhole, err
-}
-
-// trueFolder reads a folder, and corrects it so that it gives no UID twice under one UIDVALIDITY.
-// The evidence for that does not last, so the folder should be saved if it isDue.
-func trueFolder(tx *txn, key *datastore.Key) (f folder, isDue bool, err error) {
-	if err := tx.Get(key, &f); err != nil {
-		return f, false, err
-	}
-	times, err := versions(tx, "Folder", key)
-	version := times[key.ID]
-	if f.version = version; err != nil || version.Truncate(time.Millisecond).Equal(f.Written) {
-		return f, false, err
-	}
-	used, isWhole, err := expunged(tx, key, f.Written)
-	if err != nil {
-		return f, false, err
-	}
-	stored := f.NextUID
-	err = f.passMessages(tx)
-	for uid := range used {
-		f.NextUID = max(f.NextUID, uid+1)
-	}
-	if isDue = isPutBack(f.Written, version); isDue && !isWhole {
-		f.Validity, f.NextUID = max(f.Validity+1, version.Unix()), f.NextUID+skippedUIDs
-	} else if f.Written.IsZero() && !isWhole { // Nothing tells whether an undated folder has been put back.
-		f.NextUID = max(f.NextUID, highUID())
-	}
-	return f, isDue || f.NextUID != stored, err
-}
-
-// correct does that within a transaction that writes, which began with the true folder as it was a moment ago.
-// It looks at the deletions only if the folder has since got a version that this server has not given it.
-func (f *folder) correct(tx *txn, earlier folder) error {
-	times, err := versions(tx, "Folder", f.Key)
-	now := earlier
-	if err == nil && !f.Written.After(earlier.Written) && !times[f.Key.ID].Equal(earlier.version) {
-		now, _, err = trueFolder(tx, f.Key)
-	}
-	f.Validity, f.NextUID = max(f.Validity, earlier.Validity, now.Validity), max(f.NextUID, earlier.NextUID, now.NextUID)
-	return cmp.Or(err, f.passMessages(tx))
-}
-
-// passMessages raises the counter above every message that exists.
-func (f *folder) passMessages(tx *txn) error {
-	above := datastore.NewQuery("Message").Ancestor(f.Key).FilterField("__key__", ">=", datastore.IDKey("Message", f.NextUID, f.Key))
-	keys, err := tx.query(above.KeysOnly(), nil)
-	for _, key := range keys {
-		f.NextUID = max(f.NextUID, key.ID+1)
-	}
-	return err
-}
-
-// firstUID is that of a new user's inbox. If the user has existed before, an import may bring back mail with any low UID.
-func firstUID(tx *txn, root *datastore.Key) (int64, error) {
-	if keys, err := tx.query(deletedSince(root, 0).Limit(1), nil); len(keys) == 0 {
-		return 1, err
-	}
-	return highUID(), nil
-}
-
-func highUID() int64 { return skippedUIDs + time.Now().Unix()%(1<<30) }
-
-// A repair is what must be done before a folder is shown.
-type repair struct {
-	savesFolder bool
-	renumbered  []*datastore.Key // These may have been expunged.
-	kept        []*datastore.Key // These were put back over themselves.
-}
-
-func (r *repair) isDue() bool { return r.savesFolder || len(r.renumbered)+len(r.kept) > 0 }
-
-// examine looks at all the messages of a folder.
-func (r *repair) examine(tx *txn, folderKey *datastore.Key, messages []*message) error {
-	times, err := versions(tx, "Message", folderKey)
-	if err != nil {
-		return err
-	}
-	var oldest time.Time
-	for _, m := range messages {
-		if isPutBack(m.Written, times[m.Key.ID]) && (oldest.IsZero() || m.Written.Before(oldest)) {
-			oldest = m.Written
-		}
-	}
-	gone, isWhole, err := expunged(tx, folderKey, oldest)
-	for _, m := range messages {
-		if isBack := isPutBack(m.Written, times[m.Key.ID]); gone[m.Key.ID] || isBack && !isWhole {
-			r.renumbered = append(r.renumbered, m.Key)
-		} else if isBack {
-			r.kept = append(r.kept, m.Key)
+// withLedger runs work again if the folder first needs a new ledger.
+func (a account) withLedger(folderKey *datastore.Key, work func() error) error {
+	err := work()
+	for n := 0; n < renewalsInARow && err == errNoLedger; n++ {
+		if err = a.renew(folderKey); err == nil || err == errNoLedger || err == datastore.ErrNoSuchEntity {
+			err = work()
 		}
 	}
 	return err
 }
 
-// carryOut may be called by any number of sessions at once.
-func (r *repair) carryOut(a account, folderKey *datastore.Key) error {
-	err := a.editFolder(folderKey, func(*txn, *folder) error { return nil })
-	if err == nil {
-		_, err = a.move(r.renumbered, folderKey)
-	}
-	if err == nil {
-		err = a.editMessages(r.kept, func(tx *txn, messages []*message) error {
-			for _, m := range messages {
-				tx.putDated(m.Key, m)
-			}
+// renew begins a ledger with a new UIDVALIDITY, unless another session has just done so.
+func (a account) renew(folderKey *datastore.Key) error {
+	first, err := a.firstPage(folderKey)
+	if err == nil { // The first page too needs one that it replaces.
+		err = a.transact(func(tx *txn) error {
+			tx.put(datastore.NameKey("Page", "-"+rand.Text(), ledgerKey(folderKey)), &page{})
 			return nil
 		})
 	}
+	if err == nil {
+		err = a.editLedger(folderKey, func(l *ledger) (bool, error) {
+			l.Validity = max(l.Validity+1, first.Validity)
+			l.FirstUID, l.Bound, l.gone = first.FirstUID, first.FirstUID, unpack(first.Gone)
+			return !l.isTrue, nil
+		})
+	}
+	if err == nil {
+		err = a.count(folderKey, noEdit)
+	}
 	return err
+}
+
+// mbsync overlooks a new UIDVALIDITY if it finds most of its mail under the same UIDs. That is welcome in the folder
+// of a server that kept no ledger. After a restore it would then miss mail, so firstPage chooses quite other UIDs.
+func (a account) firstPage(folderKey *datastore.Key) (p page, err error) {
+	var f folder
+	err = a.read(func(tx *txn) error {
+		if err := tx.Get(folderKey, &f); err != nil {
+			return err
+		}
+		keys, err := tx.query(datastore.NewQuery("Message").Ancestor(folderKey).KeysOnly(), nil)
+		p.FirstUID = max(1, f.NextUID)
+		for _, key := range keys {
+			p.FirstUID = max(p.FirstUID, key.ID+1)
+		}
+		return err
+	})
+	if err != nil {
+		return p, err
+	} else if f.Follows != 0 {
+		p.FirstUID = 1<<24 + mathrand.Int64N(1<<30)
+		p.Gone = pack(imap.UIDSet{{Start: 1, Stop: imap.UID(p.FirstUID - 1)}})
+		time.Sleep(time.Second) // The clock must pass the UIDVALIDITY of any ledger that was lost.
+	}
+	err = a.transact(func(tx *txn) error {
+		var u user
+		err := tx.Get(a.root, &u)
+		p.Validity = max(u.LastValidity+1, f.Validity+1, time.Now().Unix())
+		u.LastValidity = p.Validity
+		tx.put(a.root, &u)
+		return err
+	})
+	return p, err
+}
+
+// withBytes leaves out the messages that lack a chunk. They are not deleted, since an import may yet bring that.
+func withBytes(tx *txn, root *datastore.Key, messages []*message) ([]*message, error) {
+	if len(messages) == 0 {
+		return nil, nil
+	}
+	keys, err := tx.query(datastore.NewQuery("Chunk").Ancestor(root).KeysOnly(), nil)
+	chunks := map[string]int{}
+	for _, key := range keys {
+		chunks[key.Parent.Name]++
+	}
+	return slices.DeleteFunc(messages, func(m *message) bool { return chunks[m.Body.Name]*chunkSize < m.Size }), err
+}
+
+// A repair is what a folder needs to fit its ledger.
+type repair struct {
+	savesCounter bool
+	strays       []*datastore.Key // These have come back, or were expunged during the look.
+}
+
+func (r *repair) isDue() bool { return r.savesCounter || len(r.strays) > 0 }
+
+// carryOut may be called by any number of sessions at once.
+func (r *repair) carryOut(a account, folderKey *datastore.Key) error {
+	if len(r.strays) == 0 {
+		return a.editFolder(folderKey, noEdit)
+	}
+	_, err := a.move(r.strays, folderKey)
+	return err
+}
+
+// hideStrays takes out the messages that may not be shown under the UIDs that they have.
+func (c *changes) hideStrays(l *ledger) (strays []*datastore.Key) {
+	c.written = slices.DeleteFunc(c.written, func(m *message) bool {
+		isStray := l.gone.Contains(m.uid()) || !m.Key.Equal(l.key(m.Key.ID))
+		if isStray {
+			strays = append(strays, m.Key)
+		}
+		return isStray
+	})
+	return strays
+}
+
+// gone returns the UIDs below next that a client will never ask for again, once it has these changes.
+func (c *changes) gone(l *ledger, next int64) (gone imap.UIDSet) {
+	present := map[int64]bool{next: true}
+	for _, m := range c.written {
+		present[m.Key.ID] = true
+	}
+	for _, key := range c.deleted {
+		if !present[key.ID] && key.Equal(l.key(key.ID)) {
+			gone.AddNum(imap.UID(key.ID))
+		}
+	}
+	var last int64
+	for _, uid := range slices.Sorted(maps.Keys(present)) {
+		if c.complete && last+1 < uid {
+			gone.AddRange(imap.UID(last+1), imap.UID(uid-1))
+		}
+		last = uid
+	}
+	return gone
 }
 
 // matchFolders makes the user's names fit the folders that exist. Only one side may have been put back.

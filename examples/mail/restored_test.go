@@ -27,6 +27,10 @@ func operate(t *testing.T, arguments ...string) {
 	}
 }
 
+func presentTime(db *store, address string) string {
+	return time.UnixMicro(must(db.account(address).version())).UTC().Format(time.RFC3339Nano)
+}
+
 // save notes the present state of a mailbox, and returns what puts it back in that way.
 func save(t *testing.T, address, way string) func() {
 	url, file, root := "file://"+demoData+"/backup", t.TempDir()+"/mailbox.jsonl", "User/"+address
@@ -39,7 +43,7 @@ func save(t *testing.T, address, way string) func() {
 			operate(t, "import", "--project", demoProject, file)
 		}
 	}
-	moment := time.UnixMicro(must(db.account(address).version())).UTC().Format(time.RFC3339Nano)
+	moment := presentTime(db, address)
 	return func() {
 		operate(t, "backup", "wait")
 		run(t, "env", "-C", t.TempDir(), must(filepath.Abs(quorateProgram)), "restore", "--dir", demoData,
@@ -49,7 +53,16 @@ func save(t *testing.T, address, way string) func() {
 
 var ofMbsync = regexp.MustCompile(`X-TUID: .*\n|\r`)
 
-// Bugs 3701 and 3702.
+func (c *client) hasTheBytesOf(maildir string) {
+	stored := ofMbsync.ReplaceAllString(strings.Join(c.do("FETCH 1:* BODY.PEEK[]"), ""), "")
+	for _, file := range must(filepath.Glob(maildir + "/inbox/*/*")) {
+		if text := ofMbsync.ReplaceAllString(string(must(os.ReadFile(file))), ""); !strings.Contains(stored, "}"+text+")") {
+			c.t.Errorf("mbsync has %q", text)
+		}
+	}
+}
+
+// Bugs 3701, 3702, 4278 and 4582.
 func TestAMailboxThatIsPutBackLosesNoMailAndRepeatsNoUID(t *testing.T) {
 	t.Parallel()
 	operate(t, "backup", "start", "--to", "file://"+demoData+"/backup")
@@ -94,7 +107,7 @@ func putBackAndCompare(t *testing.T, way string, keepsNewer, forgets bool) {
 
 	deliver("moved", "mistake", "stays")
 	look(inbox)
-	putBack, saved, maildir := save(t, address, way), time.Now(), t.TempDir()
+	putBack, maildir := save(t, address, way), t.TempDir()
 	c.is("CREATE Archive")
 	c.has("UID MOVE 1 Archive", "t OK")
 	deliver("newer", "spam")
@@ -104,9 +117,6 @@ func putBackAndCompare(t *testing.T, way string, keepsNewer, forgets bool) {
 	expunge("spam")
 	before, _ := look(inbox)
 	mbsync(t, maildir, usEast, address)
-	if forgets {
-		time.Sleep(time.Until(saved.Add(11 * time.Second)))
-	}
 	putBack()
 	if forgets {
 		forget(t, address)
@@ -119,20 +129,13 @@ func putBackAndCompare(t *testing.T, way string, keepsNewer, forgets bool) {
 		want = slices.Delete(want, 4, 5)
 	}
 	after, there := look(inbox)
-	if (after != before) != (forgets && way != "--keep-newer") {
+	if after != before {
 		t.Errorf("%s became %s", before, after)
-	} else if after != before {
-		maildir = t.TempDir() // That is what mbsync asks its user for.
 	}
 	if synced := mbsync(t, maildir, usEast, address); !slices.Equal(there, want) || !slices.Equal(synced, want) {
 		t.Errorf("the server has %v and mbsync %v, instead of %v", there, synced, want)
 	}
-	stored := ofMbsync.ReplaceAllString(strings.Join(c.do("FETCH 1:* BODY.PEEK[]"), ""), "")
-	for _, file := range must(filepath.Glob(maildir + "/inbox/*/*")) {
-		if text := ofMbsync.ReplaceAllString(string(must(os.ReadFile(file))), ""); !strings.Contains(stored, "}"+text+")") {
-			t.Errorf("mbsync has %q", text)
-		}
-	}
+	c.hasTheBytesOf(maildir)
 	if expunge("moved"); keepsNewer {
 		if _, archived := look("Archive"); !slices.Equal(archived, []string{"moved"}) {
 			t.Error("the archive has", archived)
@@ -235,7 +238,7 @@ func TestAnUndatedFolderThatIsPutBackRepeatsNoUID(t *testing.T) {
 // Bug 4271.
 func TestACopyLeavesNoFalseCount(t *testing.T) {
 	address, c := withNotes(t, 1)
-	key, m := datastore.IDKey("Message", 1, db.account(address).inbox()), message{}
+	key, m := firstKey(address), message{}
 	must(0, db.client.Get(t.Context(), key, &m))
 	must(db.client.PutMulti(t.Context(), []*datastore.Key{key, m.Body}, []any{&message{Body: m.Body, Size: m.Size}, &struct{ Copies int }{1}}))
 	c.has("COPY 1 INBOX", "t OK")
@@ -245,15 +248,105 @@ func TestACopyLeavesNoFalseCount(t *testing.T) {
 	c.has("FETCH 2 BODY[]", note)
 }
 
-// Bug 4274.
-func TestAUserWhoIsMadeAgainGetsNoLowUID(t *testing.T) {
-	address, _ := withNotes(t, 1)
-	operate(t, "delete", "--project", demoProject, "--recursive", "User/"+address)
+func firstKey(address string) *datastore.Key {
 	a := db.account(address)
-	must(0, a.register("secret"))
-	if uid := must(a.append(a.inbox(), newMessage(time.Now()), []byte(note))).UID; uid < 1<<20 {
-		t.Error("its UID is", uid)
+	return must(a.changesSince(a.inbox(), 0)).written[0].Key
+}
+
+// Bugs 4274 and 4584.
+func TestAUserWhoIsMadeAgainTwiceGetsNoUsedUID(t *testing.T) {
+	address, _ := withNotes(t, 1)
+	a, putBack := db.account(address), save(t, address, "import")
+	makeAgain := func() uint32 {
+		operate(t, "delete", "--project", demoProject, "--recursive", "User/"+address)
+		must(0, a.register(running.Password))
+		return uint32(must(a.append(a.inbox(), newMessage(time.Now()), []byte(note))).UID)
 	}
+	first, c := makeAgain(), login(t, usEast, address)
+	c.has("SELECT INBOX", "t OK")
+	for range 10 {
+		c.has("COPY 1:* INBOX", "t OK")
+	}
+	if second := makeAgain(); first == 1 || second < first+1<<10 {
+		t.Errorf("the UIDs are %d and %d", first, second)
+	}
+	putBack()
+	login(t, usEast, address).has("SELECT INBOX", "* 2 EXISTS")
+}
+
+// Bug 4903.
+func TestAnUndatedFolderRepeatsNoUIDAfterALargeCopy(t *testing.T) {
+	address, c := withNotes(t, 1)
+	a, f := db.account(address), folder{}
+	must(0, db.client.Get(t.Context(), a.inbox(), &f))
+	putBack := func() uint32 {
+		forget(t, address)
+		must(db.client.Put(t.Context(), a.inbox(), &struct{ Validity, NextUID int64 }{f.Validity, 2}))
+		return uint32(must(a.append(a.inbox(), newMessage(time.Now()), []byte(note))).UID)
+	}
+	first := putBack()
+	for range 9 {
+		c.has("NOOP", "t OK")
+		c.has("COPY 1:* INBOX", "t OK")
+	}
+	c.has(`UID STORE 1:* +FLAGS.SILENT (\Deleted)`, "t OK")
+	c.has("EXPUNGE", "t OK")
+	if second := putBack(); second <= first+1022 {
+		t.Errorf("the UIDs are %d and %d", first, second)
+	}
+}
+
+// Bug 4278. The state that is put back is much older than any commit takes.
+func TestALargeMailboxThatIsPutBackKeepsItsValidity(t *testing.T) {
+	address, c := withNotes(t, 1)
+	before, putBack := c.do("STATUS INBOX (UIDVALIDITY)")[0], save(t, address, "delete and import")
+	aged := time.After(11 * time.Second)
+	forget(t, address)
+	<-aged
+	putBack()
+	c.is("STATUS INBOX (UIDVALIDITY)", before)
+	c.is("UID SEARCH ALL", "* SEARCH 1")
+}
+
+// Bug 4275. That is what --discard-newer leaves of a message that is flagged meanwhile, and an import for a moment.
+func TestAMessageIsListedOnlyWhileItHasItsBytes(t *testing.T) {
+	address, c := withNotes(t, 1)
+	var m message
+	must(0, db.client.Get(t.Context(), firstKey(address), &m))
+	for n, step := range [][2]string{{"SELECT INBOX", "* 0 EXISTS"}, {"UID FETCH 2 BODY.PEEK[HEADER]", "* 1 EXPUNGE"}} {
+		must(0, db.client.DeleteMulti(t.Context(), m.chunkKeys(everything)))
+		for peek[chunk](db, m.chunkKeys(everything)[0]) != nil {
+			time.Sleep(20 * time.Millisecond)
+		}
+		c.has(step[0], step[1])
+		must(db.client.Put(t.Context(), m.chunkKeys(everything)[0], &chunk{[]byte(note)}))
+		c.is("NOOP", "* 1 EXISTS")
+		c.has("FETCH 1 (UID BODY.PEEK[HEADER])", fmt.Sprint("UID ", n+2), "Subject")
+	}
+}
+
+// No look follows a CLOSE, but the program knows that the message is gone.
+func TestAMessageThatComesBackAfterACloseGetsANewUID(t *testing.T) {
+	address, c := withNotes(t, 1)
+	putBack := save(t, address, "import")
+	c.is(`STORE 1 +FLAGS.SILENT (\Deleted)`)
+	c.is("CLOSE")
+	putBack()
+	c.has("SELECT INBOX", "t OK")
+	c.is("UID SEARCH ALL", "* SEARCH 2")
+}
+
+func TestAFolderWithoutALedgerKeepsItsUIDs(t *testing.T) {
+	t.Parallel()
+	address := newUser(t)
+	a := db.account(address)
+	m := &message{Body: datastore.NameKey("Body", "old", a.root), Size: len(note), Date: time.Now()}
+	keys := []*datastore.Key{a.inbox(), datastore.IDKey("Message", 5, a.inbox()), m.chunkKeys(everything)[0]}
+	must(db.client.PutMulti(t.Context(), keys, []any{&struct{ Validity, NextUID int64 }{7, 9}, m, &chunk{[]byte(note)}}))
+	c := login(t, usEast, address)
+	c.has(appending(inbox, note), " 9] APPEND")
+	c.has("SELECT INBOX", "t OK")
+	c.is("UID SEARCH BODY hello", "* SEARCH 5 9")
 }
 
 // Bug 4277. All that the server has written seems two minutes older than its version, as after a clock was set back.

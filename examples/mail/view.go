@@ -17,7 +17,8 @@ import (
 type view struct {
 	account  account
 	folder   *datastore.Key
-	counter  folder // As it was at the last look.
+	validity int64
+	nextUID  int64
 	readOnly bool
 	version  int64    // The entries reflect the group at least up to here.
 	entries  []*entry // In the order of their UIDs.
@@ -42,7 +43,7 @@ func (a account) open(name string) (*view, error) {
 		return nil, err
 	}
 	v := &view{account: a, folder: key}
-	if err = v.refresh(); err == nil && v.counter.Key == nil {
+	if err = v.refresh(); err == nil && v.validity == 0 {
 		err = errNoFolder
 	}
 	v.told = len(v.entries)
@@ -52,17 +53,14 @@ func (a account) open(name string) (*view, error) {
 // refresh takes in what any session in any region has done, and changes no sequence number.
 func (v *view) refresh() error {
 	c, err := v.account.changesSince(v.folder, v.version)
-	isOutOfOrder := func(m *message) bool { return m.Key.ID < v.counter.NextUID && v.find(m.Key) == nil }
-	if err == nil && slices.ContainsFunc(c.written, isOutOfOrder) {
-		c, err = v.account.changesSince(v.folder, 0) // This gives it a new UID.
-	}
+	isOutOfOrder := func(m *message) bool { return m.Key.ID < v.nextUID && v.find(m.Key) == nil }
 	if err != nil {
 		return err
-	} else if c.folder.Key != nil {
-		if v.counter.Key != nil && (c.folder.Validity != v.counter.Validity || slices.ContainsFunc(c.written, isOutOfOrder)) {
+	} else if c.validity != 0 {
+		if v.validity != 0 && (c.validity != v.validity || slices.ContainsFunc(c.written, isOutOfOrder)) {
 			return errPutBack
 		}
-		v.counter = c.folder
+		v.validity, v.nextUID = c.validity, max(v.nextUID, c.nextUID)
 	}
 	v.version = c.version
 	if c.complete {
@@ -89,7 +87,7 @@ func (v *view) refresh() error {
 
 func (v *view) find(key *datastore.Key) *entry {
 	n, found := slices.BinarySearchFunc(v.entries, key.ID, func(e *entry, id int64) int { return cmp.Compare(e.Key.ID, id) })
-	if !found {
+	if !found || !v.entries[n].Key.Equal(key) {
 		return nil
 	}
 	return v.entries[n]
@@ -189,6 +187,9 @@ func (v *view) each(entries []*entry, need int, visit func(*entry, []byte) error
 				}
 			}
 			if need != nothing && len(raw) == 0 {
+				if !entries[n].gone {
+					v.version = 0 // A restore may have taken only the bytes, which a look at everything notices.
+				}
 				continue
 			} else if need == everything {
 				v.lastRead, v.lastBody = entries[n], raw
