@@ -81,15 +81,13 @@ func (a account) look(folderKey *datastore.Key, since int64) (c changes, r repai
 		return c, r, cmp.Or(err, errNoLedger)
 	}
 	r = repair{count.fit(l), c.hideStrays(l)}
-	next := count.next()
-	if r.savesCounter { // Until then, a transaction may still give a UID that is to be skipped.
-		next = count.NextUID
+	if c.validity, c.nextUID = count.Validity, count.NextUID; r.savesCounter {
+		c.nextUID = 1 // Until it is saved, a transaction may still give a UID that is to be skipped.
 	}
-	c.validity, c.nextUID = count.Validity, count.NextUID
 	for _, m := range c.written {
 		c.nextUID = max(c.nextUID, m.Key.ID+1)
 	}
-	return c, r, a.record(l, 0, c.gone(l, next))
+	return c, r, a.record(l, 0, c.gone(l, c.nextUID))
 }
 
 func (c *changes) read(tx *txn, folderKey *datastore.Key, since int64) (err error) {

@@ -44,22 +44,18 @@ func readCounter(tx *txn, key *datastore.Key) (c counter, err error) {
 // fit skips all UIDs that may have been given, if the counter cannot tell. It says whether that is worth saving.
 func (c *counter) fit(l *ledger) (isDue bool) {
 	if isDue = c.Validity != l.Validity; isDue {
-		c.Validity, c.NextUID, c.SkipTo, c.isExact = l.Validity, l.FirstUID, 0, false
-	}
-	if !c.isExact && c.next() < l.Bound || l.gone.Contains(imap.UID(c.next())) {
-		c.SkipTo, isDue = l.Bound, true
+		c.Validity, c.NextUID = l.Validity, l.Bound
+	} else if !c.isExact && c.NextUID < l.Bound || l.gone.Contains(imap.UID(c.NextUID)) {
+		c.NextUID, isDue = l.Bound, true
 	}
 	return isDue
 }
 
-func (f *folder) next() int64 { return max(f.NextUID, f.SkipTo) }
-
 // add is the only source of UIDs. The counter commits with the message, so they appear in rising order.
 func (f *folder) add(tx *txn, m *message) imap.UID {
-	uid := f.next()
-	tx.putDated(messageKey(f.Key, f.Validity, uid), m)
-	f.NextUID = uid + 1
-	return imap.UID(uid)
+	tx.putDated(messageKey(f.Key, f.Validity, f.NextUID), m)
+	f.NextUID++
+	return imap.UID(f.NextUID - 1)
 }
 
 // editFolder runs a transaction whose first read is the folder. Rivals then take turns, and do not abort each other.
@@ -103,6 +99,6 @@ func (a account) count(key *datastore.Key, edit func(*txn, *folder) error) error
 		}
 		c.Follows = c.version
 		tx.putDated(key, &c.folder)
-		return a.record(l, c.next(), nil)
+		return a.record(l, c.NextUID, nil)
 	})
 }

@@ -25,7 +25,6 @@ type folder struct {
 	Key       *datastore.Key `datastore:"__key__"`
 	Validity  int64          // The counter is that of the ledger which has this.
 	NextUID   int64
-	SkipTo    int64     `datastore:",noindex"` // The next message gets at least this UID.
 	Follows   int64     `datastore:",noindex"` // The counter is above every UID that was given up to this version of the group.
 	FirstName string    `datastore:",noindex"` // It gets that name again if the user has none for it.
 	Written   time.Time `datastore:",noindex"`
@@ -98,9 +97,7 @@ func (a account) Delete(name string) error {
 			_, err := tx.query(datastore.NewQuery("Message").Ancestor(key).Limit(batchSize), &left)
 			if isGone = err == nil && len(left) == 0; isGone {
 				u.Folders = slices.DeleteFunc(u.Folders, func(f folderName) bool { return f.Folder.Equal(key) })
-				var l *ledger
-				l, err = readLedger(tx, key)
-				tx.delete(append(l.stored, ledgerKey(key), key)...) // The folder then takes no more messages.
+				tx.delete(key) // It then takes no more messages. Its ledger stays, in case it is restored.
 			}
 			return err
 		})

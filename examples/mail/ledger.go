@@ -26,7 +26,7 @@ type page struct {
 	Bound    int64  `datastore:",noindex"` // Every UID that has been given is lower.
 	Gone     []byte `datastore:",noindex"`
 	Replaces string `datastore:",noindex"` // The name in the key of the page before.
-	Follows  int64  `datastore:",noindex"` // The group's version before this page.
+	Follows  int64  `datastore:",noindex"` // The version of the newest page that it has deleted.
 }
 
 func (p *page) name() string { return fmt.Sprintf("%010d-%012d", p.Validity, p.Number) }
@@ -84,7 +84,12 @@ func (a account) editLedger(folderKey *datastore.Key, edit func(*ledger) (bool, 
 			return err
 		}
 		l.Number, l.Gone, l.Replaces = l.Number+1, pack(l.gone), l.stored[len(l.stored)-1].Name
-		l.Follows, err = groupVersion(tx, root)
+		var earlier []versioned
+		_, err = tx.query(datastore.NewQuery("Page").Ancestor(root).Project("__version__"), &earlier)
+		l.Follows = 0
+		for _, page := range earlier {
+			l.Follows = max(l.Follows, page.Version)
+		}
 		tx.delete(l.stored...)
 		tx.put(datastore.NameKey("Page", l.name(), root), &l.page)
 		tx.put(root, &struct{}{})
