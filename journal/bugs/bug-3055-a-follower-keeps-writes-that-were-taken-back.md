@@ -25,5 +25,7 @@
 After a choice, followers read the whole group until it is written. `quorate diverged keep` needs a majority for the map.
 
 **What remains.** Versions are times, and name no cluster. So a version that the original makes after the restored group's first write is not noticed, nor one that was ahead of the clocks when a salvage was noted.
-The mail server's followers now begin anew, but it keeps its `UIDVALIDITY`.
 `known_issue_3055_a_query_of_changes_refuses_a_version_that_the_original_made_after_the_restore` is expected to fail.
+
+**The mail server** kept its UIDVALIDITY in such a cluster, so new mail got used UIDs, and mbsync never fetched it. Each folder now has [a ledger](../transactions/a-mailbox-that-is-put-back.md), which can tell that it has been restored or salvaged, and then gets a new UIDVALIDITY.
+The test is `TestAClusterThatGoesBackRepeatsNoUID`.

@@ -11,3 +11,5 @@
 **The test.** `TestAMailboxThatIsPutBackLosesNoMailAndRepeatsNoUID`, in all four documented ways, with and without forgotten deletions.
 
 **The cost.** One more read-only transaction before each `APPEND`, `COPY`, `MOVE` and numbering of arrivals. The design has the times.
+
+**Since then** [a ledger](../transactions/a-mailbox-that-is-put-back.md) has replaced that rule.

@@ -11,3 +11,5 @@
 **The test.** `TestAnImportDuringAnAppendRepeatsNoUID`.
 
 **The cost.** One more query, which finds nothing, in each transaction that gives UIDs.
+
+**Since then** [a ledger](../transactions/a-mailbox-that-is-put-back.md) has replaced that rule.

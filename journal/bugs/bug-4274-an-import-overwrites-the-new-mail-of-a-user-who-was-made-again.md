@@ -8,6 +8,8 @@
 
 **The fix.** An inbox in a group that has had deletions begins at a high UID, which is taken from the clock.
 
-**The test.** `TestAUserWhoIsMadeAgainGetsNoLowUID`.
+**The test.** `TestAUserWhoIsMadeAgainTwiceGetsNoUsedUID`.
 
 **The cost.** Such an inbox has a quarter fewer UIDs left, at most.
+
+**Since then** [a ledger](../transactions/a-mailbox-that-is-put-back.md) has replaced that rule.

@@ -6,8 +6,8 @@
 
 **The cause.** The restore deletes the newer chunks, and rightly leaves the messages that were written meanwhile.
 
-**The fix.** **This bug is open,** and no fix has been tried. Running the restore again removes them. The server could remove a message whose chunks are missing, but an import may write a message before its chunks.
+**The fix.** A look at a whole folder leaves out each message that lacks a chunk, and its UID counts as gone. A `FETCH` that meets one causes such a look, so an open session is told `EXPUNGE`. The message is not deleted, since an import may write it before its chunks. If those come, it gets a new UID.
 
-**The test.** `TestKnownIssue4275AListedMessageHasItsBytes`, which makes that state directly.
+**The test.** `TestAMessageIsListedOnlyWhileItHasItsBytes`, which makes that state directly.
 
-**The cost.** None.
+**The cost.** `SELECT` and `STATUS` read the keys of all the user's chunks. While a folder has such a message, each look reads all of it. Running the restore again ends that.

@@ -11,3 +11,5 @@
 **The test.** `TestAnUndatedFolderThatIsPutBackRepeatsNoUID`.
 
 **The cost.** Such a folder has a quarter fewer UIDs left, at most.
+
+**Since then** [a ledger](../transactions/a-mailbox-that-is-put-back.md) has replaced that rule.

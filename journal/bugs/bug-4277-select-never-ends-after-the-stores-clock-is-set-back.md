@@ -11,3 +11,5 @@
 **The test.** `TestAFolderOpensWhileVersionsAreAheadOfTheClock`.
 
 **The cost.** A review found two cases in which a mailbox that is put back may now go unnoticed: 4582 and 4583. The test does not reach the rule about versions in the future.
+
+**Since then** [a ledger](../transactions/a-mailbox-that-is-put-back.md) has replaced the rule about versions.

@@ -6,8 +6,8 @@
 
 **The cause.** The delete overruns the record of deletions, so the highest UID is no longer known.
 
-**The fix.** **This bug is open,** and no fix has been tried. Give mbsync a new local folder, or use one of the other three ways, which keep the UIDVALIDITY.
+**The fix.** The folder's ledger has a bound on its UIDs, and lies in another group. So the folder goes on from there, and keeps its UIDVALIDITY.
 
-**The test.** `TestKnownIssue4278AMailboxThatIsPutBackKeepsItsValidity`.
+**The test.** `TestALargeMailboxThatIsPutBackKeepsItsValidity`. `TestAMailboxThatIsPutBackLosesNoMailAndRepeatsNoUID` now gives mbsync no new local folder in any of its eight cases.
 
-**The cost.** None.
+**The cost.** See [the design](../transactions/a-mailbox-that-is-put-back.md).

@@ -6,8 +6,8 @@
 
 **The cause.** Versions then rise by one with each commit, so a write that puts a state back looks like the server's own. That takes a majority of wrong clocks (bug 923), or a slow clock at the mail server.
 
-**The fix.** **This bug is open.** Counting such versions as evidence was tried, and made every look repair for ever (bug 4277). A mark of the highest block of UIDs, as a key in a second group, would need no time, and would mend 4278 and 4584 too. It is not built.
+**The fix.** No rule compares a version with a time any more. A counter that the record of deletions cannot prove skips to the bound in its ledger. Counting versions in the future as evidence had been tried, and made every look repair for ever (bug 4277).
 
-**The test.** `TestKnownIssue4582AStateIsSeenToBePutBackWhileVersionsAreAhead` shows the rule alone.
+**The test.** `TestAMailboxThatIsPutBackLosesNoMailAndRepeatsNoUID` no longer waits 11 s before it puts a state back. That write's version is then as close to the state's own as if versions were ahead. No test sets a clock.
 
-**The cost.** None.
+**The cost.** See [the design](../transactions/a-mailbox-that-is-put-back.md).

@@ -6,8 +6,8 @@
 
 **The cause.** The transaction looked only at the messages that exist. A new inbox's first UID rises by one a second.
 
-**The fix.** The transaction now reads the folder's version, and makes the whole correction if somebody else has written it. **The second case is open,** since 32 bits allow no faster clock. See bug 4582 for a design.
+**The fix.** The counter is corrected after the transaction has read the folder, so a rival or an import aborts it. And the inbox's [ledger](../transactions/a-mailbox-that-is-put-back.md) outlives the user, so a new inbox goes on above every UID of the earlier ones.
 
-**The test.** `TestAnImportDuringAnAppendRepeatsNoUID`, and `TestKnownIssue4584AUserWhoIsMadeAgainTwiceGetsNoUsedUID`.
+**The test.** `TestAnImportDuringAnAppendRepeatsNoUID`, and `TestAUserWhoIsMadeAgainTwiceGetsNoUsedUID`.
 
-**The cost.** One more query in each transaction that gives UIDs.
+**The cost.** See the design.

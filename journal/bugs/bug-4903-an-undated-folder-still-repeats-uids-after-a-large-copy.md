@@ -6,8 +6,8 @@
 
 **The cause.** The folder goes on at a UID from the clock both times, and that rises by one a second.
 
-**The fix.** **This bug is open.** See bug 4582 for a design.
+**The fix.** It goes on at the bound in its ledger, which no import takes back. No UID comes from the clock.
 
-**The test.** `TestKnownIssue4903AnUndatedFolderRepeatsNoUIDAfterALargeCopy`.
+**The test.** `TestAnUndatedFolderRepeatsNoUIDAfterALargeCopy`.
 
-**The cost.** None.
+**The cost.** See [the design](../transactions/a-mailbox-that-is-put-back.md).
