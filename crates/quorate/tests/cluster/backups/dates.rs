@@ -1,8 +1,15 @@
 //! The backup of a single node that has run with its clock ahead.
 
-use quorate_backup::show_time;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
-use super::faults::micros_now;
+use quorate_backup::{Backup, Location, Point, Restored, show_time};
+use quorate_protocol::GroupId;
+use tokio::task::block_in_place;
+
+use super::faults::{URL, micros_now};
 use super::{Desk, Running, now};
 use crate::client::{key, upsert};
 use crate::leases::libfaketime;
@@ -18,55 +25,85 @@ impl Desk {
         server
     }
 
-    /// Starts a backup, keeps a copy of the folder as `older`, and then runs this under the wrong date.
     fn after_running_ahead(by: &str, line: &str) -> Desk {
-        let mut desk = Desk { variables: vec![("FLAGS", "--project test".into())], ..Desk::new() };
-        let server = desk.serve("");
-        desk.run(&format!(
-            "quorate put User/1 && quorate backup start --to {} && quorate backup wait",
-            desk.url()
-        ));
+        let desk = Desk::new();
+        let url = desk.url();
+        desk.run_ahead(&url, by, line)
+    }
+
+    /// Starts a backup, keeps a copy of the folder as `older`, and then runs this under the wrong date.
+    fn run_ahead(mut self, url: &str, by: &str, line: &str) -> Desk {
+        self.variables.push(("FLAGS", "--project test".into()));
+        let server = self.serve("");
+        self.run(&format!("quorate put User/1 && quorate backup start --to {url} && quorate backup wait"));
         drop(server);
-        desk.run("cp -r quorate-data older");
-        let _server = desk.serve_ahead(by);
-        desk.run(line);
-        desk
+        self.run("cp -r quorate-data older");
+        let _server = self.serve_ahead(by);
+        self.run(line);
+        self
     }
 }
 
-/// The keeper's rounds are spread over ten seconds, so the node dies when some shards have a transaction, and others do not.
-async fn the_end_has_whole_transactions(desk: Desk) {
+/// How many messages a restore of these files has, and how many are in them at all.
+fn messages_in(files: &BTreeMap<String, Vec<u8>>) -> [usize; 2] {
+    let desk = Desk::new();
+    for (name, bytes) in files {
+        let path = desk.path().join(name);
+        fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, bytes)).unwrap();
+    }
+    let backup = Backup::open(&Location::new(&desk.url(), None).unwrap()).unwrap();
+    let end = Point::choose(&backup, None, None).unwrap();
+    [end.clone(), Point { whole_until: u64::MAX, ..end }].map(|point| {
+        let (count, all) = (AtomicUsize::new(0), [GroupId::default()..=GroupId([u8::MAX; 16])]);
+        let take = |groups: Vec<Restored>| {
+            let keys = groups.iter().flat_map(|it| &it.entities).map(|(key, _)| String::from_utf8_lossy(key));
+            count.fetch_add(keys.filter(|key| key.contains("Message")).count(), Relaxed);
+            Ok(())
+        };
+        point.read(&backup, &all, 2, &take, &drop).unwrap();
+        count.into_inner()
+    })
+}
+
+/// The node could die after any file, so the backup is restored as it was after each. The keeper's rounds are spread over ten seconds.
+async fn the_end_has_whole_transactions(ahead: &str, line: &str) {
+    let (desk, store) = Desk::with_store();
+    let desk = desk.run_ahead(URL, ahead, line);
     let (server, client) = (desk.serve(""), desk.client("quorate-data"));
-    let files = || desk.run("find backup/shards -type f").lines().count();
+    store.note_states();
     let to_all =
         |message| Vec::from_iter((1..=20).map(|id| upsert(key(&[("Account", id), ("Message", message)]))));
     client.commit(None, to_all(1)).await.unwrap();
     desk.run("quorate backup wait");
     // The keeper's first rounds come all at once.
     for message in 2..=3 {
-        let before = files();
         client.commit(None, to_all(message)).await.unwrap();
-        eventually("some shards have it", async || files() > before + 2).await;
+        let files = || store.files.lock().unwrap().clone();
+        let is_saved = async || {
+            tokio::time::sleep(Duration::from_millis(300)).await;
+            block_in_place(|| messages_in(&files()))[1] == 20 * message as usize
+        };
+        eventually("all shards have it", is_saved).await;
     }
     drop(server);
-    let count = desk.restored(&desk.url()).matches("Message").count();
-    assert!([20, 40, 60].contains(&count), "{count}");
+    let counts = block_in_place(|| Vec::from_iter(store.states().iter().map(messages_in)));
+    assert!(counts.iter().all(|[restored, _]| restored % 20 == 0), "{counts:?}");
+    let cuts = BTreeSet::from_iter(counts.iter().map(|[_, saved]| saved).filter(|&saved| saved % 20 != 0));
+    assert!(cuts.len() >= 20, "{counts:?}");
+    let count = desk.restored(URL).matches("Message").count();
+    assert!(count >= 20 && count == counts.last().unwrap()[0], "{count}");
 }
 
 /// Bug 4216.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_end_has_whole_transactions_after_a_fast_clock() {
-    the_end_has_whole_transactions(Desk::after_running_ahead("+100", "quorate backup wait")).await;
+    the_end_has_whole_transactions("+100", "quorate backup wait").await;
 }
 
 /// Bug 4216.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_end_has_whole_transactions_after_a_write_under_a_wrong_date() {
-    the_end_has_whole_transactions(Desk::after_running_ahead(
-        "+2d",
-        "quorate put User/2 && quorate backup wait",
-    ))
-    .await;
+    the_end_has_whole_transactions("+2d", "quorate put User/2 && quorate backup wait").await;
 }
 
 /// Bugs 4217 and 3612.

@@ -25,12 +25,15 @@ pub struct Request {
     body: Vec<u8>,
 }
 
+type Files = BTreeMap<String, Vec<u8>>;
 type Hook = Box<dyn FnMut(&Request) -> Fate + Send>;
 
 pub struct Store {
     pub endpoint: String,
-    pub files: Mutex<BTreeMap<String, Vec<u8>>>,
+    pub files: Mutex<Files>,
     hook: Mutex<Hook>,
+    /// The files as each `PUT` has left them.
+    states: Mutex<Option<Vec<Files>>>,
 }
 
 impl Store {
@@ -40,6 +43,7 @@ impl Store {
         let store = Arc::new(Store {
             endpoint,
             files: Mutex::default(),
+            states: Mutex::default(),
             hook: Mutex::new(Box::new(|_| Fate::Served)),
         });
         let server = store.clone();
@@ -54,6 +58,14 @@ impl Store {
 
     pub fn decide_by(&self, hook: impl FnMut(&Request) -> Fate + Send + 'static) {
         *self.hook.lock().unwrap() = Box::new(hook);
+    }
+
+    pub fn note_states(&self) {
+        *self.states.lock().unwrap() = Some(Vec::new());
+    }
+
+    pub fn states(&self) -> Vec<Files> {
+        self.states.lock().unwrap().take().unwrap()
     }
 
     fn serve_one(&self, socket: &mut BufReader<TcpStream>) -> Option<()> {
@@ -103,6 +115,7 @@ impl Store {
             ("PUT", Some(_), _) if headers.contains_key("if-none-match") => plain(412, String::new()),
             ("PUT", ..) => {
                 files.insert(name.into(), body);
+                self.states.lock().unwrap().iter_mut().for_each(|states| states.push(files.clone()));
                 plain(200, String::new())
             }
             ("POST", ..) => {
