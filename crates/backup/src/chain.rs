@@ -4,20 +4,21 @@
 //! that it is given. It uses their entries if the log has them and they continue the tip, and otherwise an image.
 
 use std::collections::BTreeMap;
-use std::ops::{ControlFlow, Range};
+use std::ops::{ControlFlow, Range, RangeInclusive};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use object_store::PutMode;
-use quorate_entity::{Rows, is_replicated, shared_version, version_of, without_indexes};
-use quorate_protocol::{Digest, GroupId, Shard, Slot};
-use quorate_storage::{Reach, Store, View};
+use quorate_entity::{MemoryRows, Rows, is_replicated, shared_version, version_of, without_indexes};
+use quorate_protocol::{Digest, Entry, GroupId, Shard, Slot};
+use quorate_storage::{Reach, Replay, Store, View};
 use rustc_hash::FxHashMap;
 
 use crate::backup::unless_damaged;
 use crate::format::{Base, Chapter, Footnote, Index, Listing, Piece, Sweep};
 use crate::increment::{self, BLOCK_BYTES, Filling, Increment};
 use crate::link::block_on;
+use crate::stretch::{LATEST, Stretch};
 use crate::{Backup, Error, MAX_SKEW_MICROS, Result, TallyFile};
 
 /// A file is made in memory, because only a single request can create it on condition that it is absent.
@@ -191,6 +192,11 @@ impl Chain {
         self.tips.get(&group).map_or(Slot(0), |&(slot, _)| slot)
     }
 
+    /// The slots of a view that come after those that it has.
+    pub fn slots_up_to(&self, view: &View) -> RangeInclusive<Slot> {
+        self.last_slot(view.group()).next()..=view.head().applied
+    }
+
     /// Whether it has the group at this slot and digest, or leaves the group to its first sweep.
     pub fn has(&self, group: GroupId, state: (Slot, Digest)) -> bool {
         self.awaits_sweep(group) || self.tips.get(&group).copied().unwrap_or_default() == state
@@ -275,6 +281,24 @@ fn note_tips(tips: &mut FxHashMap<GroupId, (Slot, Digest)>, listings: &[Listing]
     tips.extend(listings.iter().filter_map(|listing| Some((listing.group, listing.tip?))));
 }
 
+/// The entries in pieces of about a block, each with the digest after it, if they lead from the state to the digest `goal`.
+fn runs_to(
+    goal: Digest,
+    mut state: Replay<MemoryRows>,
+    entries: &[Entry],
+) -> Option<Vec<(Vec<Entry>, Digest)>> {
+    let (mut runs, mut first, mut bytes) = (Vec::new(), 0, 0);
+    for (last, entry) in entries.iter().enumerate() {
+        state.advance(entry, u64::MAX).ok()?.continue_value()?;
+        bytes += entry.size() + size_of::<Entry>();
+        if bytes >= BLOCK_BYTES || last + 1 == entries.len() {
+            runs.push((entries[first..=last].to_vec(), state.position().1));
+            (first, bytes) = (last + 1, 0);
+        }
+    }
+    (state.position().1 == goal).then_some(runs)
+}
+
 /// What may be done to bring a group into the backup.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Saving {
@@ -282,6 +306,11 @@ pub struct Saving {
     pub may_leave_gap: bool,
     /// It is the group's turn in the sweep, so it gets an image in any case.
     pub is_swept: bool,
+}
+
+impl Saving {
+    /// Only by its entries.
+    pub const ENTRIES: Saving = Saving { may_leave_gap: false, is_swept: false };
 }
 
 /// One round's increments, while they are written. It must be [finished](Draft::finish), or else its chain dropped.
@@ -327,10 +356,7 @@ impl Draft<'_> {
         while tip != state
             && let Some((entries, digest)) = store.entries_towards(view, tip, BLOCK_BYTES)
         {
-            let first = tip.0.next();
-            tip = (Slot(tip.0.0 + entries.len() as u64), digest);
-            self.note_versions(entries.iter().flat_map(|entry| entry.txns.iter()).filter_map(shared_version));
-            self.add(group, &Piece::Run { first, entries, digest }, Some(tip))?;
+            tip = self.add_run(group, entries, digest)?;
         }
         let (is_gap, chapter) = (tip != state && has_history, &mut self.chain.chapter);
         if is_gap {
@@ -349,6 +375,52 @@ impl Draft<'_> {
             self.add(group, &Piece::ImageEnd { milestone, gap_after }, Some(state))?;
         }
         Ok(true)
+    }
+
+    /// Brings groups to views that [`Draft::save`] has refused, by entries of which it is not known whether they were chosen. It takes
+    /// them only if they lead from the group, as a restore would build it, to the view's digest. Returns the other views.
+    pub fn save_found(
+        &mut self,
+        mut views: Vec<View>,
+        found: impl Fn(GroupId, Slot) -> Option<Entry>,
+    ) -> Result<Vec<View>> {
+        let way_to = |view: &View| {
+            let (first, last) = self.chain.slots_up_to(view).into_inner();
+            let entries: Option<Vec<_>> =
+                (first.0..=last.0).map(|slot| found(view.group(), Slot(slot))).collect();
+            Some((view.group(), (entries.filter(|it| !it.is_empty())?, view.milestone().digest)))
+        };
+        let ways = BTreeMap::from_iter(views.iter().filter_map(way_to));
+        if ways.is_empty() {
+            return Ok(views);
+        }
+        if self.file.listings.iter().any(|it| ways.contains_key(&it.group)) {
+            self.count_file();
+            self.put()?;
+        }
+        let (backup, shard, end) = (self.chain.backup.clone(), self.chain.shard, self.chain.end);
+        let stretch = Stretch::find(&backup, shard, end, Some(LATEST), &|group| ways.contains_key(&group));
+        let new = Vec::from_iter(ways.keys().filter(|group| !self.chain.tips.contains_key(group)));
+        let mut continue_from = |group, state: Replay<MemoryRows>| {
+            let (entries, digest) = &ways[&group];
+            let is_at_tip = self.chain.has(group, state.position());
+            let runs = runs_to(*digest, state, entries).filter(|_| is_at_tip).unwrap_or_default();
+            runs.into_iter().try_for_each(|(entries, digest)| self.add_run(group, entries, digest).map(drop))
+        };
+        for &group in new {
+            continue_from(group, Replay::new(MemoryRows::default(), Default::default()))?;
+        }
+        unless_damaged(stretch.and_then(|it| it.without_large_groups().replay(&backup, &mut continue_from)))?;
+        views.retain(|view| !self.chain.has(view.group(), (view.head().applied, view.milestone().digest)));
+        Ok(views)
+    }
+
+    /// Returns the new tip.
+    fn add_run(&mut self, group: GroupId, entries: Vec<Entry>, digest: Digest) -> Result<(Slot, Digest)> {
+        let last = self.chain.last_slot(group);
+        let tip = (Slot(last.0 + entries.len() as u64), digest);
+        self.note_versions(entries.iter().flat_map(|entry| entry.txns.iter()).filter_map(shared_version));
+        self.add(group, &Piece::Run { first: last.next(), entries, digest }, Some(tip)).map(|()| tip)
     }
 
     fn note_versions(&mut self, versions: impl IntoIterator<Item = u64>) {

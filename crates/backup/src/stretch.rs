@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use futures_util::future::try_join_all;
+use quorate_entity::MemoryRows;
 use quorate_protocol::{GroupId, Shard};
+use quorate_storage::Replay;
 use rustc_hash::FxHashSet;
 
 use crate::backup::unless_damaged;
@@ -14,6 +16,8 @@ use crate::rebuild::{Flaw, Rebuild, Span};
 use crate::{Backup, Error, MAX_SKEW_MICROS, Restored, Result, Survey, show_time};
 
 const BLOCKS_AT_ONCE: usize = 64;
+/// A node that serves builds no larger group in its memory. These are about 32 MB.
+const MAX_REPLAYED_BLOCKS: usize = 256;
 /// The times that cut nothing off.
 pub const LATEST: [u64; 2] = [u64::MAX; 2];
 
@@ -176,9 +180,40 @@ impl Stretch {
     /// Hands the groups to `take`, some at a time.
     pub fn rebuild(&self, backup: &Backup, take: &dyn Fn(Vec<Restored>) -> Result<()>) -> Result<()> {
         self.read_pieces(backup, &mut |complete| {
-            let groups = complete.into_iter().map(|(group, pieces)| self.rebuild_one(backup, group, pieces));
+            let groups = complete.into_iter().map(|(group, pieces)| {
+                let first = pieces.iter().map(|((file, ..), _)| *file).min().unwrap_or(0);
+                self.rebuild_one(backup, group, pieces)?
+                    .finish()
+                    .map_err(|it| self.explain(backup, first, it))
+            });
             take(groups.filter_map(Result::transpose).collect::<Result<_>>()?)
         })
+    }
+
+    /// Hands each group's state to `take`.
+    pub fn replay(
+        &self,
+        backup: &Backup,
+        take: &mut dyn FnMut(GroupId, Replay<MemoryRows>) -> Result<()>,
+    ) -> Result<()> {
+        self.read_pieces(backup, &mut |complete| {
+            complete.into_iter().try_for_each(|(group, pieces)| {
+                self.rebuild_one(backup, group, pieces)?.into_state().map_or(Ok(()), |it| take(group, it))
+            })
+        })
+    }
+
+    /// It judges a group's size by the ends of blocks that its pieces cross.
+    pub fn without_large_groups(mut self) -> Stretch {
+        let mut blocks = BTreeMap::<GroupId, usize>::new();
+        for run in self.increments.iter().flat_map(|it| it.index.listings.chunk_by(|a, b| a.group == b.group))
+        {
+            *blocks.entry(run[0].group).or_default() += run.len() - 1;
+        }
+        for increment in &mut self.increments {
+            increment.index.listings.retain(|it| blocks[&it.group] <= MAX_REPLAYED_BLOCKS);
+        }
+        self
     }
 
     /// Reads the blocks in the order of their least groups, so that it holds about one block of each increment at a time.
@@ -245,18 +280,20 @@ impl Stretch {
         Span { after, until: chapter(file).gap_end.max(chapter(file).time) }
     }
 
-    fn rebuild_one(&self, backup: &Backup, group: GroupId, mut pieces: Pieces) -> Result<Option<Restored>> {
-        let explain = |file: usize, flaw| match flaw {
+    fn explain(&self, backup: &Backup, file: usize, flaw: Flaw) -> Error {
+        match flaw {
             Flaw::Wrong(problem) => backup.bucket.damaged(&self.increments[file].name, problem),
             Flaw::Gap(why) => Error::Refused(why),
-        };
+        }
+    }
+
+    fn rebuild_one(&self, backup: &Backup, group: GroupId, mut pieces: Pieces) -> Result<Rebuild> {
         pieces.sort_unstable_by_key(|(place, _)| *place);
-        let first = pieces[0].0.0;
         let mut rebuild = Rebuild::new(group, self.times);
         for (file, piece) in pieces.into_iter().map_while(|((file, ..), piece)| Some((file, piece?))) {
-            rebuild.add(piece, self.span_of(file)).map_err(|flaw| explain(file, flaw))?;
+            rebuild.add(piece, self.span_of(file)).map_err(|flaw| self.explain(backup, file, flaw))?;
         }
-        rebuild.finish().map_err(|flaw| explain(first, flaw))
+        Ok(rebuild)
     }
 }
 

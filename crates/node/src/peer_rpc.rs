@@ -85,6 +85,8 @@ pub enum Service {
     Backup,
     /// Confirming the last slots of a replica that has moved away, for the backup. It is asked only from version 13.
     Parting,
+    /// Reading through the log for entries that the backup lacks. It is asked only from version 13.
+    LogSearch,
 }
 
 impl WorkerRequest {

@@ -78,6 +78,7 @@ impl Node {
         {
             tracing::warn!(%error, "cannot write the store's label");
         }
+        crate::backup::keep_log(&store, &map);
         let id = settle_identity(&store, &config, &map)?;
         let shards = membership::shards_to_found(&map, id, ticket, &saved);
         crate::backup::restore_shards(&store, &config, &map, shards, waiting).await?;

@@ -56,4 +56,5 @@ pub use past::{Milestone, Replay};
 pub use restore::{IDENTITY, RESTORED, RUN, Restored, restore};
 pub use store::Store;
 pub use transfer::{Founded, rewrite_page, validate_page};
+pub use vote_log::search::{Finds, LogSearch, Standing};
 pub use watch::{Keeps, Watch};

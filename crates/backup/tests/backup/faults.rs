@@ -1,10 +1,12 @@
 //! Files that are missed, clocks that are wrong, and writes that are given up.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
 
-use quorate_backup::{Chain, Point, Tally, TallyFile};
-use quorate_protocol::Shard;
+use quorate_backup::{Chain, Point, Saving, Tally, TallyFile};
+use quorate_protocol::{Entry, Shard};
+use quorate_storage::Reach;
 
 use crate::world::World;
 
@@ -360,4 +362,41 @@ fn no_time_is_claimed_that_lacks_a_write_from_a_wrong_date() {
     world.now -= HOUR;
     world.complete();
     assert_eq!(world.backup.tally().unwrap().end(), before);
+}
+
+/// Bug 3502. With few writes at first, some groups are new to the backup.
+#[test]
+fn entries_from_other_logs_are_saved_only_if_they_lead_to_the_confirmed_state() {
+    for earlier in [3, 30] {
+        let (mut world, mut logged) = (World::new(7, None), BTreeMap::new());
+        world.write(earlier);
+        let first = world.complete();
+        world.write(60);
+        for group in [0, 1].into_iter().flat_map(|shard| world.groups(Shard(shard))) {
+            let entries = world.store.logged(group, quorate_protocol::Slot(u64::MAX)).unwrap();
+            logged.extend(entries.map(|(slot, entry)| ((group, slot), entry)));
+        }
+        world.move_to_a_replica_without_the_log();
+        for shard in [0, 1].map(Shard) {
+            let mut chain = Chain::load(world.backup.clone(), shard, 0).unwrap();
+            let mut draft = chain.draft(0, world.now).unwrap();
+            let views = world.groups(shard).into_iter().map(|it| world.store.view(it, Reach::Disk).unwrap());
+            let views =
+                Vec::from_iter(views.filter(|it| !draft.save(&world.store, it, Saving::ENTRIES).unwrap()));
+            let [wrong, absent] = [0, 1].map(|n: usize| (views[n].group(), views[n].head().applied));
+            let flawed = |group, slot| match (group, slot) {
+                place if place == wrong => Some(Entry::default()),
+                place => logged.get(&place).filter(|_| place != absent).cloned(),
+            };
+            let left = draft.save_found(views, flawed).unwrap();
+            assert_eq!(Vec::from_iter(left.iter().map(|it| it.group())), [wrong.0, absent.0]);
+            assert!(
+                draft.save_found(left, |group, slot| logged.get(&(group, slot)).cloned()).unwrap().is_empty()
+            );
+            draft.finish(true, 0).unwrap();
+        }
+        world.forget_chains();
+        (first..=world.write_and_save()).step_by(7).for_each(|time| world.assert_restores(time));
+        world.verify().unwrap();
+    }
 }

@@ -31,7 +31,7 @@ pub struct World {
     pub location: Location,
     pub backup: Arc<Backup>,
     dir: TempDir,
-    store: Store,
+    pub store: Store,
     chains: BTreeMap<Shard, Chain>,
     /// Each transaction is stamped one later than the one before.
     pub now: u64,
@@ -188,7 +188,7 @@ impl World {
             .collect()
     }
 
-    fn groups(&self, shard: Shard) -> Vec<GroupId> {
+    pub fn groups(&self, shard: Shard) -> Vec<GroupId> {
         let ((first, last), mut groups) = (shard.bounds(SHARDS), Vec::new());
         let mut note = |group, _, _| {
             groups.push(group);

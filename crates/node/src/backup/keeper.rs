@@ -7,8 +7,11 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use quorate_backup::{Settings, Tally, TallyFile};
+use quorate_backup::{Appended, Settings, Tally, TallyFile};
+use quorate_cluster::ClusterMap;
 use quorate_protocol::Shard;
+use quorate_storage::Store;
+use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -42,14 +45,19 @@ struct Keeping {
     _tasks: JoinSet<()>,
 }
 
+/// Has the store keep its entries for the backup, if the map has one.
+pub fn keep_log(store: &Store, map: &ClusterMap) {
+    let is_wanted = map.sections.contains_key(Settings::SECTION);
+    store.keep_log_for(if is_wanted { KEEP_LOG_FOR } else { Duration::ZERO });
+}
+
 impl Backups {
     pub(super) async fn keep(self: Arc<Self>) {
         let (mut keeping, mut warned) = (None, Instant::now());
         loop {
             sleep(LOOK_EVERY).await;
             let map = self.node.map();
-            let is_wanted = map.sections.contains_key(Settings::SECTION);
-            self.node.store().keep_log_for(if is_wanted { KEEP_LOG_FOR } else { Duration::ZERO });
+            keep_log(self.node.store(), &map);
             self.forget_idle_shards();
             let rank = map.holders(Shard(0)).iter().position(|&holder| holder == self.node.id());
             let trouble = match Settings::find(&map.sections).transpose().zip(rank) {
@@ -156,8 +164,8 @@ impl Backups {
         gaps
     }
 
-    /// Has one region after another make a round, until one has left out no group. If none has, they try again after the former holders.
-    /// A gap is left only once [`is_gap_due`]. `goal` is as in [`Ask`].
+    /// Has one region after another make a round, until one has left out no group. If none has, they try again after the former holders,
+    /// and one of them searches the logs. A gap is left only once [`is_gap_due`]. `goal` is as in [`Ask`].
     pub(super) async fn advance(
         &self,
         settings: &Settings,
@@ -167,17 +175,29 @@ impl Backups {
     ) -> Progress {
         let mut holders = writers(&self.node.map(), shard);
         let (mut trouble, asked, is_set_back) = (None, self.node.stamp(), known.is_set_back);
-        let mut has_leftovers = true;
+        let (mut has_leftovers, mut searcher, mut given_up) = (true, None, None);
         for pass in 1..=3 {
             let may_leave_gap = pass == 3;
             let (mut have_left_out, mut reasons) = (Vec::new(), Vec::new());
             for &holder in &holders {
-                let ask = Ask { may_leave_gap, ..Ask::after(&known, settings, shard, goal) };
+                let may_search = Appended(may_leave_gap || searcher == Some(holder));
+                let ask = Ask { may_leave_gap, may_search, ..Ask::after(&known, settings, shard, goal) };
                 let reply = self
                     .node
                     .call(holder, Service::Backup, ask.encode(), Instant::now() + ROUND_TIMEOUT)
                     .await;
-                let why = match reply.map_err(text).and_then(|it| Progress::decode(&it)) {
+                let reply = reply.map_err(text).and_then(|it| Progress::decode(&it));
+                if let Some((waited_s, reasons)) = &given_up
+                    && reply.as_ref().is_ok_and(|it| it.gap_end > known.gap_end)
+                {
+                    tracing::warn!(
+                        shard = shard.0,
+                        waited_s,
+                        ?reasons,
+                        "the backup has left a gap, since no replica could make a whole round"
+                    );
+                }
+                let why = match reply {
                     Ok(progress @ Progress { trouble: None, .. }) => {
                         self.lacking.lock().remove(&shard);
                         let asked = if progress.time >= goal { asked } else { known.asked };
@@ -201,7 +221,10 @@ impl Backups {
             let lacked_for = self.note_lack(shard);
             if pass == 1 {
                 has_leftovers = !self.gather_leftovers(shard).await;
+                // A fixed one might be cut off from the node that has the entries.
+                searcher = have_left_out.choose(&mut rand::rng()).copied();
             } else if is_gap_due(&reasons, holders.len() + usize::from(has_leftovers), lacked_for) {
+                given_up = Some((lacked_for.as_secs(), reasons));
                 holders = have_left_out;
             } else {
                 break;

@@ -9,6 +9,7 @@ mod moves;
 mod owner;
 mod parting;
 mod round;
+mod search;
 mod tallies;
 mod wait;
 
@@ -16,6 +17,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 pub(crate) use founding::restore_shards;
+pub(crate) use keeper::keep_log;
 pub(crate) use moves::BeforeMoves;
 use parking_lot::Mutex;
 pub(crate) use parting::Partings;
@@ -98,6 +100,8 @@ pub struct Backups {
     silent: watch::Sender<Option<u64>>,
     /// One shard at a time takes images.
     sweeping: Arc<Semaphore>,
+    /// Searches of the log must leave the disk to the votes.
+    searching: Semaphore,
     /// Up to when the backup is complete, if this node is one of those that may keep it.
     covered: Mutex<Option<u64>>,
     /// What such a node has found wrong at its last look. A store that takes no tally cannot say so itself.
@@ -123,6 +127,7 @@ impl Backups {
             round_threads,
             silent,
             sweeping,
+            searching: Semaphore::new(2),
             covered,
             trouble,
             lacking,
@@ -133,6 +138,8 @@ impl Backups {
         node.handle(Service::Backup, move |ask, _| this.clone().answer(ask));
         let this = backups.clone();
         node.handle(Service::Parting, move |question, _| this.clone().answer_parting(question));
+        let this = backups.clone();
+        node.handle(Service::LogSearch, move |question, _| this.clone().answer_search(question));
         node.control().spawn(backups.clone().probe_store());
         node.control().spawn(backups.clone().keep());
         node.control().spawn(founding::forget_secrets(node.clone()));

@@ -182,8 +182,7 @@ fn save_entries(node: &Node, mut chain: Chain, shard: Shard) -> Result<bool> {
             Vec::from_iter(views.filter(|view| view.head().applied > draft.chain().last_slot(view.group())));
         left_out += views.len();
         for view in those_confirmed(node, shard, views) {
-            let how = Saving { may_leave_gap: false, is_swept: false };
-            left_out -= usize::from(draft.save(node.store(), &view, how)?);
+            left_out -= usize::from(draft.save(node.store(), &view, Saving::ENTRIES)?);
         }
     }
     draft.finish(false, 0).map(|()| left_out == 0)

@@ -21,6 +21,7 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use super::search::search_logs;
 use super::{Answer, Backups, text};
 use crate::Node;
 
@@ -30,6 +31,8 @@ pub const GROUP_TIMEOUT: Duration = Duration::from_secs(3);
 /// A replica with more stale or busy groups than this leaves the round to another.
 const MAX_UNSETTLED: usize = 8192;
 pub const GROUPS_AT_ONCE: usize = 512;
+/// One search is for about this many groups at most.
+const MAX_SEARCHED: usize = 16384;
 /// The images that one round adds, unless a single group has more.
 const SWEEP_STEP_BYTES: usize = 16 << 20;
 /// A round waits this long for its turn to take images, and then saves only what has changed.
@@ -54,6 +57,8 @@ pub struct Ask {
     pub goal: Appended<u64>,
     /// The backup's end has been set back, so the chain's own time counts only up to `covered`.
     pub is_set_back: Appended<bool>,
+    /// Entries that the replica's history lacks are [searched for](super::search).
+    pub may_search: Appended<bool>,
 }
 
 /// How far a shard's increments have got. The fields are those of its [`Chain`].
@@ -104,6 +109,7 @@ impl Ask {
             may_leave_gap: false,
             goal: Appended(goal),
             is_set_back: Appended(known.is_set_back),
+            may_search: Appended(false),
         }
     }
 
@@ -350,12 +356,45 @@ impl Round<'_> {
             }
         }
         let groups = Vec::from_iter(groups.into_iter().filter(|&group| !chain.awaits_sweep(group)));
+        let mut lacking = Vec::new();
         for groups in groups.chunks(GROUPS_AT_ONCE) {
             for (group, view) in self.confirmed_views(groups, Reach::Disk)? {
-                self.save(group, view, false)?;
+                match view {
+                    Some(view) if self.draft.save(store, &view, Saving::ENTRIES)? => {}
+                    Some(view) => lacking.push(view),
+                    None => drop(self.save(group, None, false)?),
+                }
+            }
+            if lacking.len() >= MAX_SEARCHED {
+                self.save_lacking(std::mem::take(&mut lacking))?;
             }
         }
-        Ok(())
+        self.save_lacking(lacking)
+    }
+
+    /// Saves groups whose histories here do not reach back to the chain's tips.
+    fn save_lacking(&mut self, mut views: Vec<View>) -> Result<()> {
+        let (node, chain, mut is_partial) = (self.node, self.draft.chain(), false);
+        if self.ask.may_search.0 && chain.earliest().is_some() {
+            let wanted = views.iter().map(|view| (view.group(), chain.slots_up_to(view)));
+            let wanted = wanted.filter(|(_, slots)| !slots.is_empty()).collect();
+            let found = node.control().block_on(search_logs(node, chain, wanted));
+            views = self.draft.save_found(views, |group, slot| found.entry(group, slot))?;
+            is_partial = found.is_partial;
+        }
+        let Some(first) = views.first() else { return Ok(()) };
+        let (group, slots) = (first.group(), self.draft.chain().slots_up_to(first));
+        if self.ask.may_leave_gap {
+            tracing::warn!(
+                shard = self.ask.shard.0, groups = views.len(), first = %group, ?slots, some_log_unread = is_partial,
+                "the backup gets a gap, since no entries were found that lead from what it has of these groups to their states"
+            );
+        } else if is_partial {
+            // No other replica gives this reason, so the keeper waits.
+            self.trouble =
+                Some(format!("group {group} has entries for which not all logs could be searched"));
+        }
+        views.into_iter().try_for_each(|view| self.save(view.group(), Some(view), false).map(drop))
     }
 
     /// Takes the next images, and returns their size. It stops at a group that it cannot save.

@@ -10,6 +10,7 @@ pub mod frame;
 pub mod history;
 pub mod record;
 pub mod recover;
+pub mod search;
 pub mod segments;
 
 use std::collections::VecDeque;

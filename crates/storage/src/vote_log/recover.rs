@@ -124,10 +124,7 @@ pub fn read_remains(
 /// this reads nothing beyond `end`.
 pub fn verify(segments: &SegmentLog, cut: Cut, end: u64) -> bool {
     segments.reaching(cut.position).iter().for_each(|segment| segment.drop_cached());
-    let read = |position: u64, length: u64| {
-        let mut bytes = vec![0; length as usize];
-        segments.read(position, &mut bytes).is_ok_and(|read| read == bytes.len()).then_some(bytes)
-    };
+    let read = |position, length| segments.read_exactly(position, length);
     let next_frame = |position: u64| {
         let header = Header::decode(&read(position, HEADER_BYTES)?, cut.salt, Position(position))?;
         let is_whole = header.covers(&read(position + HEADER_BYTES, header.length)?);

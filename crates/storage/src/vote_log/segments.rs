@@ -172,6 +172,12 @@ impl SegmentLog {
         Ok(done)
     }
 
+    /// These bytes of the log, if all can be read.
+    pub fn read_exactly(&self, position: u64, length: u64) -> Option<Vec<u8>> {
+        let mut bytes = vec![0; length as usize];
+        self.read(position, &mut bytes).is_ok_and(|read| read == bytes.len()).then_some(bytes)
+    }
+
     /// Opens the segment that holds a position. If none has been prepared, an empty one of `size` begins there.
     pub fn open_to_write(&self, position: u64, size: u64) -> io::Result<SegmentWriter> {
         let segment = match self.holding(position) {
