@@ -17,7 +17,7 @@ import time
 
 import pytest
 from google.cloud import datastore
-from test_kills import PROGRAMS, wait_until
+from test_kills import CLIENTS, PROGRAMS, wait_until
 
 LIBRARIES, CALLERS, RESTARTS = ["go", "ndb", "java"], 4, int(os.environ.get("RESTARTS", "3"))
 NODE = os.environ["DATASTORE_EMULATOR_HOST"]
@@ -189,3 +189,13 @@ def test_gos_equal_commits_all_apply_after_its_own_cancellations(tmp_path, gatew
 
     stored = {f"{box} {message.id}" for box, message in programs.stored("go")}
     assert set(programs.told("go").splitlines()) <= stored
+
+
+def test_javas_equal_commits_all_apply_after_its_own_cancellations(gateway):
+    host, port = gateway.socket.getsockname()
+    command = [*PROGRAMS["java"][:-1], CLIENTS / "java/Cancel.java", "cancelled"]
+    told = subprocess.check_output(command, env={**os.environ, "DATASTORE_EMULATOR_HOST": f"{host}:{port}"}).split()
+
+    client = datastore.Client(project="demo")
+    stored = {message.id for message in client.query(kind="Message", ancestor=client.key("Box", "cancelled")).fetch()}
+    assert len(stored.intersection(map(int, told))) == 200 < len(stored)
