@@ -41,3 +41,7 @@ Go's commit takes one more round trip on loopback. Equal commits on several conn
 **What no server can see.** A proxy that takes an answer, loses it and closes in order looks like a program that has read it and exited. For Java over HTTP/1.1 that is enough to apply a commit twice. For ndb, and Java over gRPC, it must also have passed the first ping on.
 A proxy that turns its client's broken connection into a cancellation hides the loss too. One that resets idle connections, as haproxy does, makes Java's last answer look lost (bug 4057).
 And a copy that comes over two minutes after its connection has ended is taken for new.
+
+**Java's own cancellation.** Over HTTP, an interrupted thread still reads its answer, so equal commits apply (`test_javas_equal_commits_all_apply_after_its_own_cancellations`, with Java 17).
+Over gRPC, a cancelled `Context` would look like a time-out, and equal commits would be refused for two minutes. To trust a cancellation that comes long before the deadline would be wrong, since the deadline is relative, and the request may have been held up.
+That is from reading. Version 2.37.0 did not call a gateway over gRPC at all: given a loopback host and no credentials, it looked up Google's address instead.
