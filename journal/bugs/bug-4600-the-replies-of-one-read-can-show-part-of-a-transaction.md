@@ -15,6 +15,8 @@
 | Keep the first batch's states of the groups ahead | It has no bound in memory, and is stale too |
 | Carry the time in a lookup's deferred keys | Clients pass on nothing but the keys and their order |
 
+For a current query of Go, Python or the bare API, no fix keeps scans of a busy project working. As in bug 415, the request for the next batch can be a new query. Once a transaction has written on both sides of the cursor, the answer is stale, or shows part of it, or is a refusal. Beside transfers between groups, nearly every batch would be refused.
+
 **The test.** `known_issue_4600_*`, which is expected to fail. It covers the query.
 
 **The cost.** None.

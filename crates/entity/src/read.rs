@@ -290,6 +290,13 @@ impl Read {
         matches!(&*self.request, Request::Listing(listing) if listing.may_be_new())
     }
 
+    /// The end cursor for a batch that two states have both given, with these cursors. It names the `first` state, and ends where
+    /// either has stopped, since each may have run out of work at a place of its own.
+    pub fn common_cursor(&self, first: &[u8], second: &[u8]) -> Option<Vec<u8>> {
+        let Request::Listing(listing) = &*self.request else { return None };
+        listing.common_cursor(first, second)
+    }
+
     /// For a query that asks for the rest after an unfinished batch, what that batch's cursor says.
     pub fn continuation(&self) -> Option<&Continuation> {
         match &*self.request {

@@ -1,6 +1,6 @@
 //! A transaction's query that may be a later batch of one which began elsewhere.
 //!
-//! Python's client asks for each batch in whichever transaction is open at that moment. The batch must show that transaction's
+//! Python and ndb ask for each batch in whichever transaction is open at that moment. The batch must show that transaction's
 //! state, and still fit the earlier ones. The rule is that of [`batches`](super::batches), but the earlier state's snapshot may
 //! have ended with its transaction, so that state is read from the history.
 
@@ -89,7 +89,8 @@ impl Call<'_> {
             && then.shows_the_same_as(&own)
         {
             // So the next batch is compared with the same state.
-            return with_cursor(&body, &then.end_cursor)
+            return (read.common_cursor(&then.end_cursor, &own.end_cursor))
+                .and_then(|cursor| with_cursor(&body, &cursor))
                 .ok_or_else(|| Status::unavailable(errors::BAD_MEMORY));
         }
         let fits = read_at(own.version, read.in_one_state()).await?.is_some_and(|it| !it.is_other_state);

@@ -101,7 +101,7 @@ impl Call<'_> {
         may_defer: bool,
     ) -> Result<Bytes, Status> {
         let continued = match &wanted {
-            Wanted::Groups(reads) => reads.first().filter(|(_, read)| read.may_be_new()).cloned(),
+            Wanted::Groups(reads) => reads.first().filter(|(_, read)| read.continuation().is_some()).cloned(),
             Wanted::Query(_) => None,
         };
         let result = match (self.try_read_within(handle, wanted, may_defer).await, continued) {

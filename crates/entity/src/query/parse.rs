@@ -182,11 +182,13 @@ fn columns(
     };
 
     let mut sorts: SmallVec<[(&str, bool); 4]> = SmallVec::new();
+    let mut is_reversed = false;
     for &(property, direction) in &request.order {
         let property = checked_name(property)?;
         let Ok(direction) = Direction::try_from(direction) else {
             refuse!("an order has an unknown direction")
         };
+        is_reversed |= property == KEY_PROPERTY && direction == Direction::Descending;
         // An order that changes nothing would only keep an index from fitting.
         if !is_constant(property) || is_projected(property) || distinct.contains(&property) {
             sorts.push((property, direction == Direction::Descending));
@@ -197,7 +199,9 @@ fn columns(
         property != KEY_PROPERTY && clauses.iter().all(|clause| has_inequality(clause, property))
     });
     let implied = distinct.iter().copied().chain(ranged).chain(projected.iter().map(CompactString::as_str));
-    sorts.extend(implied.chain([KEY_PROPERTY]).map(|property| (property, false)));
+    sorts.extend(implied.map(|property| (property, false)));
+    // Even a constant key keeps its direction, by which a cursor tells its query from the reverse.
+    sorts.push((KEY_PROPERTY, is_reversed));
 
     let mut columns: Vec<Column> = Vec::with_capacity(2);
     for &(property, descending) in &sorts {

@@ -104,6 +104,14 @@ impl Listing {
         self.continuation.is_some() && self.has_open_cursors
     }
 
+    /// See [`Read::common_cursor`](crate::Read::common_cursor).
+    pub fn common_cursor(&self, first: &[u8], second: &[u8]) -> Option<Vec<u8>> {
+        let open = |cursor| self.fingerprint.open(&self.query, cursor).ok().flatten();
+        let (edge, Some(rest)) = open(first)? else { return Some(second.to_vec()) };
+        let nearer = std::cmp::min_by_key(edge, open(second)?.0, |edge| edge.under(&[]));
+        Some(self.fingerprint.unfinished(&nearer, &rest))
+    }
+
     /// The end of the earlier query, if the request has none, and may or may not continue that query.
     pub(super) fn unclear_end(&self) -> Option<&Edge> {
         self.continuation.as_ref().map(|rest| &rest.end).filter(|end| **end != Edge::LAST)

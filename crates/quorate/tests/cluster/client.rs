@@ -15,11 +15,18 @@ use tonic::{Result, Status};
 const PROJECT: &str = "test";
 
 #[derive(Clone)]
-pub struct Client(DatastoreClient<Channel>);
+pub struct Client(DatastoreClient<Channel>, &'static str);
 
 impl Client {
     pub fn new(endpoint: &str) -> Client {
-        Client(DatastoreClient::new(Endpoint::new(format!("http://{endpoint}")).unwrap().connect_lazy()))
+        Client::of(PROJECT, endpoint)
+    }
+
+    pub fn of(project: &'static str, endpoint: &str) -> Client {
+        Client(
+            DatastoreClient::new(Endpoint::new(format!("http://{endpoint}")).unwrap().connect_lazy()),
+            project,
+        )
     }
 
     /// Adds a mark and counts it, in one transaction. Returns the count.
@@ -69,7 +76,7 @@ impl Client {
     pub async fn lookup(&self, how: ConsistencyType, keys: Vec<pb::Key>) -> Result<Vec<pb::Entity>> {
         let read_options = Some(pb::ReadOptions { consistency_type: Some(how) });
         let request =
-            pb::LookupRequest { project_id: PROJECT.into(), read_options, keys, ..Default::default() };
+            pb::LookupRequest { project_id: self.1.into(), read_options, keys, ..Default::default() };
         let reply = self.0.clone().lookup(request).await?.into_inner();
         assert!(reply.deferred.is_empty());
         Ok(reply.found.into_iter().filter_map(|found| found.entity).collect())
@@ -104,12 +111,8 @@ impl Client {
     ) -> Result<pb::QueryResultBatch> {
         let read_options = how.map(|how| pb::ReadOptions { consistency_type: Some(how) });
         let query_type = Some(pb::run_query_request::QueryType::Query(query));
-        let request = pb::RunQueryRequest {
-            project_id: PROJECT.into(),
-            query_type,
-            read_options,
-            ..Default::default()
-        };
+        let request =
+            pb::RunQueryRequest { project_id: self.1.into(), query_type, read_options, ..Default::default() };
         Ok(self.0.clone().run_query(request).await?.into_inner().batch.unwrap())
     }
 
@@ -118,7 +121,7 @@ impl Client {
         let mut incomplete = key(&[("Tally", 1), ("Mark", 1)]);
         incomplete.path[1].id_type = None;
         let request = pb::AllocateIdsRequest {
-            project_id: PROJECT.into(),
+            project_id: self.1.into(),
             keys: vec![incomplete],
             ..Default::default()
         };
@@ -126,25 +129,25 @@ impl Client {
     }
 
     pub async fn begin(&self) -> Result<prost::bytes::Bytes> {
-        let request = pb::BeginTransactionRequest { project_id: PROJECT.into(), ..Default::default() };
+        let request = pb::BeginTransactionRequest { project_id: self.1.into(), ..Default::default() };
         Ok(self.0.clone().begin_transaction(request).await?.into_inner().transaction)
     }
 
     pub async fn begin_with(&self, options: pb::TransactionOptions) -> Result<prost::bytes::Bytes> {
-        let (project_id, transaction_options) = (PROJECT.into(), Some(options));
+        let (project_id, transaction_options) = (self.1.into(), Some(options));
         let request = pb::BeginTransactionRequest { project_id, transaction_options, ..Default::default() };
         Ok(self.0.clone().begin_transaction(request).await?.into_inner().transaction)
     }
 
     pub async fn rollback(&self, transaction: prost::bytes::Bytes) -> Result<()> {
-        let request = pb::RollbackRequest { project_id: PROJECT.into(), transaction, ..Default::default() };
+        let request = pb::RollbackRequest { project_id: self.1.into(), transaction, ..Default::default() };
         self.0.clone().rollback(request).await.map(drop)
     }
 
     pub async fn allocate_an_id(&self) -> Result<()> {
         let path = vec![pb::key::PathElement { kind: "Mark".into(), id_type: None }];
         let keys = vec![pb::Key { partition_id: None, path }];
-        let request = pb::AllocateIdsRequest { project_id: PROJECT.into(), keys, ..Default::default() };
+        let request = pb::AllocateIdsRequest { project_id: self.1.into(), keys, ..Default::default() };
         self.0.clone().allocate_ids(request).await.map(drop)
     }
 
@@ -156,7 +159,7 @@ impl Client {
     ) -> Result<pb::CommitResponse, Status> {
         let single_use = TransactionSelector::SingleUseTransaction(pb::TransactionOptions::default());
         let request = pb::CommitRequest {
-            project_id: PROJECT.into(),
+            project_id: self.1.into(),
             mode: Mode::Transactional.into(),
             transaction_selector: Some(transaction.map_or(single_use, TransactionSelector::Transaction)),
             mutations,

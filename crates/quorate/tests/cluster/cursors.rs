@@ -1,5 +1,7 @@
 //! Requests that go on from the cursor of an unfinished batch, and that a node cannot tell from others.
 
+mod entering;
+
 use tempfile::TempDir;
 
 use crate::build::{Op, filter, value};
@@ -143,4 +145,21 @@ async fn known_issue_4902_a_job_rewrites_a_large_new_group_with_a_transaction_fo
         false
     });
     assert!(!is_aborted.await, "known issue 4902: the job is aborted without a rival");
+}
+
+/// Bug 5005.
+#[tokio::test]
+async fn the_reverse_of_a_query_for_one_key_goes_backwards_from_its_cursor() {
+    let folder = TempDir::new().unwrap();
+    let server = Server::start(folder.path(), &[]);
+    let client = Client::of("mail", &server.address);
+    client.commit(None, vec![crate::build::upsert("K/1", &[("n", crate::build::int(1))])]).await.unwrap();
+    let only = filter("__key__", Op::Equal, value(pb::value::ValueType::KeyValue(crate::build::key("K/1"))));
+    let query = |order| crate::build::query("K/1", "K", vec![only.clone()], order);
+    for (order, reverse) in [(&["__key__"][..], &["-__key__"][..]), (&["n", "__key__"], &["-n", "-__key__"])]
+    {
+        let start_cursor = client.query(None, query(order)).await.unwrap().end_cursor;
+        let back = client.query(None, pb::Query { start_cursor, ..query(reverse) }).await.unwrap();
+        assert_eq!(back.entity_results.len(), 1);
+    }
 }

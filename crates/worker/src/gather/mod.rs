@@ -64,7 +64,7 @@ pub enum Shards {
     Named(Vec<Shard>),
     /// Those of the last batch's session with this number, whose states the part must fit.
     OfSession(u64),
-    /// Those of the guard with this number, in the states that it has kept.
+    /// Those of the guard with this number, in the states that it has kept. These must fit the earlier batches too.
     OfGuard(u64),
 }
 
@@ -163,7 +163,9 @@ impl Worker {
             }
             Shards::OfGuard(number) => {
                 let session = or_decline!(gatherer.untouched(number, query).ok_or_else(Vec::new));
-                (session.shards.keys().copied().collect(), None, Some(session))
+                let earlier =
+                    query.note().map(|note| gatherer.sessions.resume_own(note, query).ok_or_else(Vec::new));
+                (session.shards.keys().copied().collect(), or_decline!(earlier.transpose()), Some(session))
             }
         };
         let held = or_decline!(self.hold_all(&shards, may_lag).await);

@@ -126,15 +126,15 @@ impl Search {
         let (meter, collector) = (&Meter::new(u64::MAX, &signal), Collector::new(&self.query, self.room));
         let (store, searched, found) = (&*self.shared.store, Default::default(), Default::default());
         let mut run = Run { search: self, session, store, meter, is_over, collector, searched, found };
-        if let Some(earlier) = &self.earlier {
-            run.compare_with(earlier)?;
-        }
         if !run.follow_indexes()? {
             run.scan()?;
         }
         // An index may be newer than the snapshot, but only in these groups.
         for group in session.watch.changed().ok_or(Ending::Overrun)? {
             run.add(group, true)?;
+        }
+        if let Some(earlier) = &self.earlier {
+            run.compare_with(earlier)?;
         }
         Ok((Found { part: run.collector.finish(), ..run.found }, session.clone()))
     }
@@ -149,17 +149,17 @@ impl Run<'_> {
         if self.meter.stopped().is_some() || (self.is_over)() { Err(Ending::Abandoned) } else { Ok(()) }
     }
 
-    /// The group in the snapshot, and whether it has changed since.
-    fn view(&self, group: GroupId) -> Result<(View, bool), Error> {
+    /// The group in a session's snapshot, and whether it has changed since.
+    fn view(&self, session: &Session, group: GroupId) -> Result<(View, bool), Error> {
         let reach = if self.searched.len() < MAX_CACHED_GROUPS { Reach::Disk } else { Reach::Sweep };
         // In the other order, a write could come between the two.
         let present = self.store.view(group, reach)?;
-        Ok(self.session.watch.earlier_state(group, reach)?.map_or((present, false), |view| (view, true)))
+        Ok(session.watch.earlier_state(group, reach)?.map_or((present, false), |view| (view, true)))
     }
 
     /// The same, and whether it is in doubt, as it is once it has changed. A group in doubt may turn out to be another project's.
     fn view_unless_foreign(&self, group: GroupId, is_in_doubt: bool) -> Result<Option<(View, bool)>, Error> {
-        let read = self.view(group).and_then(|(view, has_changed)| {
+        let read = self.view(self.session, group).and_then(|(view, has_changed)| {
             let is_in_doubt = is_in_doubt || has_changed;
             Ok((!is_in_doubt || !self.is_foreign(&view)?).then_some((view, is_in_doubt)))
         });
@@ -308,9 +308,15 @@ impl Run<'_> {
     fn compare_with(&mut self, earlier: &Session) -> Result<(), Ending> {
         let (query, mut carried) = (&self.search.query, (*earlier.carried).clone());
         let astride = query.only_group_astride();
-        let mut changed = FxHashSet::from_iter(earlier.watch.changed().ok_or(Ending::Overrun)?);
+        // Either batch may show the older states, since a client asks for each in whichever transaction is open.
+        let (watches, mut changed) = ([&earlier.watch, &self.session.watch], FxHashSet::default());
+        if !Arc::ptr_eq(watches[0], watches[1]) {
+            for watch in watches {
+                changed.extend(watch.changed().ok_or(Ending::Overrun)?);
+            }
+        }
         if earlier.time != query.time() {
-            changed.extend(&earlier.rewound[..]);
+            changed.extend(earlier.rewound.iter().chain(&self.found.rewound));
         }
         for group in changed {
             if !self.covers(group) || astride.is_some_and(|astride| astride != group) {
@@ -320,10 +326,7 @@ impl Run<'_> {
             let Some((present, _)) = self.view_unless_foreign(group, true).map_err(ending)? else { continue };
             let shown = match carried.remove(&group) {
                 Some(shown) => shown,
-                None => {
-                    let kept = earlier.watch.earlier_state(group, Reach::Disk).map_err(ending)?;
-                    Some(Arc::new(self.at(earlier.time, kept.unwrap_or_else(|| present.clone()))?))
-                }
+                None => Some(Arc::new(self.at(earlier.time, self.view(earlier, group).map_err(ending)?.0)?)),
             };
             let now = self.at_its_time(present)?;
             let change = query.compare(group, shown.as_deref(), &now, self.meter).map_err(ending)?;
@@ -336,7 +339,7 @@ impl Run<'_> {
             }
         }
         // The earlier states are all let go if they become too many, which may have happened meanwhile.
-        earlier.watch.weight().ok_or(Ending::Overrun)?;
+        watches.iter().try_for_each(|watch| watch.weight().map(drop)).ok_or(Ending::Overrun)?;
         self.found.carried = carried;
         Ok(())
     }

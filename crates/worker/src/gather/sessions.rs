@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quorate_entity::global::GlobalQuery;
-use quorate_protocol::{GroupId, Shard, Tenant};
+use quorate_protocol::{GroupId, NodeId, Shard, Tenant};
 use quorate_storage::{Keeps, Store, View, Watch};
 use rustc_hash::FxHashMap;
 
@@ -112,6 +112,12 @@ impl Sessions {
         let session = session.clone();
         session.before.map(|before| all.remove(&before));
         Some(session)
+    }
+
+    /// The same for this node's session, among those that the note of a cursor names.
+    pub fn resume_own(&self, note: &[u8], query: &GlobalQuery) -> Option<Arc<Session>> {
+        let named: Vec<(NodeId, u64)> = postcard::from_bytes(note).ok()?;
+        named.into_iter().find_map(|(_, number)| self.resume(number, query))
     }
 
     pub fn get(&self, number: u64) -> Option<Arc<Session>> {

@@ -8,14 +8,14 @@ use futures_util::future::join_all;
 use quorate_entity::global::GlobalQuery;
 use quorate_entity::{Heed, Period, Read, Reply};
 use quorate_protocol::{Footprint, GroupId};
-use quorate_txn::spanning::{self, Checked, Claim, Doubt, States};
+use quorate_txn::spanning::{self, Checked, Claim, Doubt, States, Watch};
 use quorate_txn::{Reads, Seen};
 use quorate_worker::{Consistency, ReadRequest, SnapshotId, SnapshotUse, uptime};
 use tokio::time::timeout_at;
 use tonic::Status;
 
 use super::Kept;
-use crate::datastore::read::join;
+use crate::datastore::read::{join, splice};
 use crate::datastore::{Call, errors, global, read_time};
 use crate::message::{HEADER, Message};
 use crate::transaction::{Handle, Open};
@@ -149,16 +149,20 @@ impl Call<'_> {
             let how = self.consistency_of(handle).await?;
             return self.query_globally(query, how).await.map(body_of);
         }
-        let gather = async |earlier| {
+        let gather = async |earlier: Option<Watch>| {
+            let stays = earlier.is_some();
             let ((reply, period), watch) =
                 self.router.gather_watched(query.clone(), earlier, self.deadline).await?;
             let mut kept = Kept::new(self.router);
             kept.guards.clone_from(&watch.parts);
             reply.check_end()?;
-            Ok((
-                (self.global_message(&reply, period, Consistency::Current), period, kept),
-                Reads { watches: vec![watch], ..Reads::default() },
-            ))
+            // The period begins with the present indexes' version, which an older snapshot may lack.
+            let message = if stays {
+                splice(&reply.body, None)
+            } else {
+                self.global_message(&reply, period, Consistency::Current)
+            };
+            Ok(((message, period, kept), Reads { watches: vec![watch], ..Reads::default() }))
         };
         // A transaction that writes nothing may stay at the instant of its last check, if a snapshot shows the kind as it was then.
         let stay = async |claims: &[Claim]| {
