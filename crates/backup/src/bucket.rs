@@ -35,15 +35,31 @@ pub struct Location {
 impl Location {
     /// The location at this URL, with this process's `AWS_` variables, and the key in a file that has these contents.
     pub fn new(url: &str, key_file: Option<&[u8]>) -> Result<Location> {
+        refuse_login("the backup's URL", url)?;
         let url = parse(url)?;
         let variables = std::env::vars_os()
             .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
         let is_used =
             |name: &str| name.starts_with("AWS_") && config_key(name).is_some() && url.scheme() == "s3";
-        let variables = variables.filter(|(name, _)| is_used(name)).collect();
+        let variables = BTreeMap::from_iter(variables.filter(|(name, _)| is_used(name)));
+        let mut endpoints = variables.iter().filter(|(name, _)| name.contains("ENDPOINT"));
+        endpoints.try_for_each(|(name, value)| refuse_login(name, value))?;
         let key = key_file.map(derive_key).transpose()?;
         Ok(Location { url: url.as_str().trim_end_matches('/').into(), variables, key })
     }
+}
+
+/// Errors quote addresses, so none may hold a secret. That may have a slash, which no parser of URLs expects there.
+fn refuse_login(what: &str, address: &str) -> Result<()> {
+    if address.contains('@')
+        && !address.starts_with("file:")
+        && address.split('/').nth(2).is_none_or(|it| it.contains(':'))
+    {
+        return Err(Error::Refused(format!(
+            "{what} must hold no password. Set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
+        )));
+    }
+    Ok(())
 }
 
 /// A key in text is the same whatever line ends and byte order mark an editor has given it.

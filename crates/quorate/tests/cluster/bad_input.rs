@@ -129,3 +129,30 @@ fn a_bad_configuration_is_explained_and_nothing_is_created() {
         assert_eq!(dir.path().read_dir().unwrap().count(), text.iter().count());
     }
 }
+
+/// Bug 5200.
+#[test]
+fn a_password_in_a_backups_address_is_refused_and_not_shown() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let server = listener.local_addr().unwrap();
+    std::thread::spawn(move || listener.incoming().for_each(drop));
+    for (url, login) in [
+        ("s3://key:hidden@bucket/a", ""),
+        ("s3://key:hidden/x@bucket", ""),
+        ("s3://bucket/a@b", "key:hidden@"),
+    ] {
+        let output = Command::new(BINARY)
+            .args(["backup", "verify", "--from", url])
+            .envs([("AWS_ACCESS_KEY_ID", "made-up"), ("AWS_SECRET_ACCESS_KEY", "made-up")])
+            .env("AWS_ENDPOINT_URL", format!("http://{login}{server}"))
+            .output()
+            .unwrap();
+        let (said, place) =
+            (String::from_utf8_lossy(&output.stderr), if login.is_empty() { "'s URL" } else { "_URL" });
+        assert!(!said.contains("hidden"), "{said}");
+        assert!(
+            !output.status.success() && said.contains(&format!("{place} must hold no password")),
+            "{said}"
+        );
+    }
+}
