@@ -116,7 +116,7 @@ func goBackAndCompare(t *testing.T, way string) {
 		serve("--restore-from", backup, "--time", moment)
 	case "salvage":
 		stop()
-		for _, file := range must(filepath.Glob(data + "/state/MANIFEST*")) {
+		for _, file := range append(must(filepath.Glob(data+"/state/MANIFEST*")), data+"/state/FILES") {
 			must(0, os.Remove(file))
 		}
 		operate("restore-store", "--from", dir+"/copy/state")
