@@ -68,6 +68,13 @@ fn read_label(bucket: &Bucket) -> Result<Option<Label>> {
     read(bucket, LABEL, &Seal::new(0, None, LABEL))
 }
 
+/// Whether there is a file that a backup would overwrite, delete or take for its own.
+fn has_names_in_use(bucket: &Bucket) -> Result<bool> {
+    let has = |file: TallyFile| bucket.get(file.name()).map(|it| it.is_some());
+    let has_any_in = |folder| bucket.list(folder).map(|it| !it.is_empty());
+    Ok(has(TallyFile::Latest)? || has(TallyFile::Awaited)? || has_any_in(WAITS)? || has_any_in("shards")?)
+}
+
 /// Returns whether the file was absent.
 fn create(bucket: &Bucket, name: &str, file: Vec<u8>) -> Result<bool> {
     match bucket.put(name, vec![file.into()], PutMode::Create) {
@@ -111,7 +118,8 @@ impl Backup {
         let bucket = Bucket::open(location)?;
         let is_new = read_label(&bucket)?.is_none();
         if is_new {
-            if bucket.get(TallyFile::Latest.name())?.is_some() {
+            // A rival start writes the label first.
+            if has_names_in_use(&bucket)? && read_label(&bucket)?.is_none() {
                 return Err(
                     bucket.damaged(LABEL, "is missing, but other files are there. Choose another URL")
                 );

@@ -459,3 +459,16 @@ async fn gaps_that_no_tally_lists_are_found_in_the_increments() {
     let _older = desk.serve("--dir older");
     eventually("status lists the gap", async || desk.status("--dir older")["gaps"][0].is_array()).await;
 }
+
+/// Bug 4973.
+#[test]
+fn a_new_backup_refuses_a_folder_where_its_names_are_in_use() {
+    let desk = Desk::new();
+    let (_server, start) = (desk.serve(""), format!("quorate backup start --to {}", desk.url()));
+    desk.run("mkdir -p backup/waits backup/shards/00001 && echo mine > backup/notes");
+    for name in ["awaited", "waits/2026", "shards/00001/7"] {
+        desk.refuses(&format!("echo mine > backup/{name} && {start}"), "other files are there");
+        assert_eq!(desk.run(&format!("cat backup/{name} && rm backup/{name}")), "mine\n");
+    }
+    desk.run(&start);
+}
