@@ -17,3 +17,5 @@ Giving the new cluster the old counter and a fixed step would have made two rest
 **The cost** is two more commits, beside the claim, for each 2^20 ids and each worker's start.
 
 **What remains.** A new cluster cannot avoid what it has no trace of: an original that had taken no block under version 13 by the backup's end, whose counter was salvaged afterwards, or that it was not restored from. The chance is as before, about one in 2^31 for each block that either has taken. `known_issue_3101_no_two_new_clusters_begin_with_the_same_ids` finds two names of clusters that collide.
+
+Clusters that share nothing must choose among finitely many blocks, so some two always collide. Choosing by the time of creation was weighed too. Each worker's start takes a block, so a cluster that is created again within minutes would then be likely to collide.

@@ -16,3 +16,5 @@ A clone of the whole volume has the same inode and time. So each tally also has 
 
 **What remains open** is the clone that runs first. It has all that the original had, so to the node and to the store it is the original after a restart on another machine, as when a pod moves.
 Telling them apart by the machine would stop the backup at every such restart. The test is `known_issue_3602_the_original_keeps_its_backup_although_a_clone_has_run_first`.
+
+No rule can pass that test together with `a_snapshot_of_the_volume_writes_nothing_once_its_original_has_gone_on`. Both copy a folder, run it, put the copy in its place, and run that. One requires the second run to keep the backup, and the other to lose it. Only the operator knows which is the original.

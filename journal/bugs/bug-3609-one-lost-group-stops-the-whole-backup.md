@@ -14,3 +14,5 @@
 **The test** is `a_backup_goes_on_beside_a_lost_group_and_brings_it_back`.
 
 **The cost.** `backup status` passes beside such a group. `quorate status` and `verify` report it.
+
+Letting the first copy pass over the group was weighed. The backup would then call a time restorable that lacks acknowledged writes, and the restored cluster would show the group as empty, where the original refuses it. To stay honest it needs a new kind of piece, and founders that create a group as lost. Giving the group up has that effect today, with the operator's consent.

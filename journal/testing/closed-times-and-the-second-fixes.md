@@ -27,7 +27,7 @@ An independent review of the changed tests found five.
 | That of a failing store after a wrong date checked only the lag | It now mends the store, and compares a restore with an export |
 | `a_snapshot_query_without_an_ancestor_does_not_go_backwards` passes if the neighbour refuses every query | **Still weaker.** The refusal is known issue 4604 |
 | No test requires that a long read beside a spare thread is answered in time (bug 1020) | It has [one](../bugs/bug-1020-a-long-read-runs-out-of-time-in-its-check.md) since |
-| The tests of bug 4216 make one cut that depends on timing, where there were 20 exact ones | **Still weaker** |
+| The tests of bug 4216 make one cut that depends on timing, where there were 20 exact ones | They now restore the backup as it was after every file, with at least 20 cuts |
 
 ## Runs that failed
 
