@@ -8,6 +8,7 @@
 
 **The cause.** Restoring or verifying [a backup](../storage/backups.md) builds each group in memory, at about 3 KB for a small entity.
 
-**What is left.** No fix has been tried yet.
+**What is left.** No fix has been built. A group is whole in memory at four steps: its pieces, the rows on which its entries are executed, `Restored`, and what a founder installs. Streaming the pieces alone leaves the peak in proportion to the group.
+Entries read any row, so a fix needs a scratch store on disk, also for `backup verify` and `restore --group`, which have no data folder.
 
-**No test shows it.** It would have to measure memory, with a very large group.
+**The test.** `known_issue_3120_reading_a_backup_takes_less_memory_than_its_largest_group` is expected to fail. A group of 64 MB took 133 MB.

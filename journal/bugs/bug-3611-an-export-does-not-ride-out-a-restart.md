@@ -7,11 +7,13 @@
 **The cause.** The restart lost the query's snapshot, and the present state no longer had its earlier results.
 
 **The fix.** After `ABORTED`, the command asks for the same batch at its first batch's `read_time`, which the other regions have in their history. The node still checks that the earlier batches are true of that state.
-Reading the group again would have meant holding each group back until it is whole.
 
 **The test** is `an_export_keeps_its_state_of_a_group_although_that_is_written_and_its_node_restarts`.
 
 A single node loses its history too. So `delete --recursive` now lists all keys before it deletes the first, in a temporary file once they have 32 MB. On a busy machine, the median of three such deletes took 0.07 s instead of 0.02 s for 10 entities, and 0.23 s instead of 0.30 s for 20,000. Its test is `a_recursive_delete_rides_out_the_restart_of_a_single_node`.
 
-**What remains.** If others write both to what has been read of a large group and to its rest, a single node's restart still fails the command. It says so, and can be run again.
-The lines that have been printed cannot be taken back. The test is `known_issue_3611_the_export_of_a_group_that_is_written_rides_out_the_restart_of_a_single_node`.
+If others wrote both to what had been read and to the rest, a single node's restart still failed the command. So a command that is bound to no time now holds up to 32 MB of a group back, and reads it again, twice at most.
+That covers the export of one key, `--group-by-group`, `delete --recursive` and `restore`. Such a group's first line comes only once its last batch has. The test is `the_export_of_a_key_reads_it_again_if_a_single_node_has_lost_its_state`.
+
+**What remains.** An export of several groups needs their states at one time, which the restart has lost (3068). And lines beyond those 32 MB cannot be taken back. A temporary file without a limit would fail exports that work today.
+The command says so, and can be run again. The test is `known_issue_3611_the_export_of_a_project_that_is_written_rides_out_the_restart_of_a_single_node`.

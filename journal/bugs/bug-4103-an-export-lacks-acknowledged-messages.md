@@ -19,3 +19,5 @@ It then waits until each outbox has no letter as old as the newest that it found
 An export of one group now fails beside a shard or a group that cannot be read, unless it is given `--no-wait`. A replica of version 12 cannot answer this scan, so until `quorate cluster upgrade` the command only says that messages may be lacking.
 
 **That case is open.** `known_issue_4103_*` is expected to fail. It looks for that remark, and not for a missing message.
+
+A wait without that scan was weighed: list the groups, and read each outbox as a courier does, which version 12 can answer. It costs a current read for each group, and misses a sender that has no entity. So the remark would have to stay. Messages that are queued during an export are [bug 4972](bug-4972-an-export-lacks-the-messages-that-are-on-their-way.md).

@@ -18,6 +18,7 @@ use crate::stored::Stored;
 use crate::{Invalid, Meter, Rows, layout, pb, root_of};
 
 const GROUPS: u32 = 1;
+const HAS_QUEUED: u32 = 5;
 const ROOT: u32 = 1;
 const ENTITIES: u32 = 2;
 const VERSION: u32 = 3;
@@ -83,6 +84,9 @@ pub struct ScanGroupsResponse {
     /// A `read_time` that covers all that the page's groups have, deletions included. It is zero if no such time can be read.
     #[prost(uint64, tag = "4")]
     pub covered_by: u64,
+    /// Entities were asked for, and some group of the project in the page's range has letters in the state that is shown.
+    #[prost(bool, tag = "5")]
+    pub has_queued: bool,
 }
 
 /// A group that has entities.
@@ -185,6 +189,9 @@ impl ScanGroupsRequest {
         let mut response = Vec::new();
         if !scanned.is_empty() {
             wire::put_bytes(&mut response, GROUPS, &[&scanned]);
+        }
+        if self.with_entities && OutboxSpan::exists(rows, &self.project_id, meter)? {
+            prost::encoding::bool::encode(HAS_QUEUED, &true, &mut response);
         }
         Ok(response)
     }

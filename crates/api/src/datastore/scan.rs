@@ -67,6 +67,7 @@ impl Call<'_> {
             groups: Vec::new(),
             next: page.next.map(|id| id.0.into()).unwrap_or_default(),
             has_waited,
+            has_queued: false,
         };
         if has_waited {
             let senders = stream::iter(&page.replies).map(Ok);

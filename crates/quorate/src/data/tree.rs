@@ -19,6 +19,9 @@ use crate::client::{Client, is_aborted};
 use crate::output::say;
 
 const MAX_LIST_IN_MEMORY: usize = 32 << 20;
+/// So much of a group is held back until it is whole, so that it can be read again.
+const MAX_HELD_BYTES: usize = 32 << 20;
+const MAX_READINGS: u32 = 3;
 
 /// Refuses a key that ends with a kind.
 pub fn check_complete(key: &pb::Key) -> Result<()> {
@@ -49,6 +52,7 @@ pub fn each_batch(
 ) -> Result<i64> {
     let partition = key.partition_id.clone().unwrap_or_default();
     let (time, mut first_time) = ((time != 0).then(|| quorate_entity::timestamp(time)), None);
+    let (mut held, mut bytes, mut readings) = (Vec::new(), 0, 1);
     loop {
         let mut request = pb::RunQueryRequest {
             database_id: partition.database_id.clone(),
@@ -64,7 +68,14 @@ pub fn each_batch(
             Err(error) if is_aborted(&error) => {
                 request.read_options =
                     Some(pb::ReadOptions { consistency_type: first_time.map(ConsistencyType::ReadTime) });
-                run(&request)
+                let response = run(&request);
+                // A single node has lost its history too. Without a `time`, a later state will do.
+                if response.is_err() && time.is_none() && bytes <= MAX_HELD_BYTES && readings < MAX_READINGS {
+                    (held, bytes, first_time, query.start_cursor) = Default::default();
+                    readings += 1;
+                    continue;
+                }
+                response
             }
             response => response,
         };
@@ -72,7 +83,13 @@ pub fn each_batch(
             response.with_context(|| format!("cannot read {}", show_key(key)))?.batch.unwrap_or_default();
         first_time = first_time.or(batch.read_time);
         let is_last = batch.more_results() != MoreResultsType::NotFinished;
-        take(batch.entity_results)?;
+        bytes += batch.encoded_len();
+        if !is_last && time.is_none() && bytes <= MAX_HELD_BYTES {
+            held.push(batch.encode_to_vec());
+        } else {
+            held.drain(..).try_for_each(|it| take(pb::QueryResultBatch::decode(&it[..])?.entity_results))?;
+            take(batch.entity_results)?;
+        }
         if is_last {
             return Ok(batch.snapshot_version);
         }

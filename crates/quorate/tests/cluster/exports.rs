@@ -252,11 +252,14 @@ async fn a_key_value_follows_its_target_to_a_new_namespace_in_any_database_of_th
     assert_eq!(sorted(&rig.command("export")), sorted(&file("new")));
 }
 
-/// Bug 3611. The export waits for its reader after the first batch.
+/// Bug 3611. The export holds 32 MB back, and then waits for its reader.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_export_keeps_its_state_of_a_group_although_that_is_written_and_its_node_restarts() {
     let rig = Rig::with_few_shards().await;
     rig.command(&format!("import {}", rig.save("in", mailboxes("demo"))));
+    let properties = json!({ "text": { "stringValue": "x".repeat(1_000_000), "excludeFromIndexes": true } });
+    let file = |id| json!({ "key": key(&json!({}), &format!("User/1/File/{id}")), "properties": properties });
+    rig.command(&format!("import {}", rig.save("files", lines((1..=40).map(file)))));
     let (before, mut export) = (rig.command("export User/1"), rig.spawn("export User/1 --via us-east"));
     let mut first = [0];
     export.stdout.as_mut().unwrap().read_exact(&mut first).unwrap();
@@ -265,7 +268,7 @@ async fn an_export_keeps_its_state_of_a_group_although_that_is_written_and_its_n
     rig.mend().await;
     let rest = export.wait_with_output().unwrap();
     assert!(rest.status.success(), "{}", String::from_utf8_lossy(&rest.stderr));
-    assert!([&first[..], &rest.stdout].concat() == before.as_bytes());
+    assert!(before.len() > 40_000_000 && [&first[..], &rest.stdout].concat() == before.as_bytes());
 }
 
 /// Bug 4108.

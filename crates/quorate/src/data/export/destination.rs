@@ -99,10 +99,9 @@ impl Destination {
         self.written.time = 0;
     }
 
-    /// What follows may lack messages, so no later run may take it for a part of a whole export.
-    pub fn forbid_resuming(&mut self) -> Result<()> {
+    /// What follows may lack messages, so no later run may take it for a part of a whole export. An earlier run's bookmark stays.
+    pub fn forbid_resuming(&mut self) {
         self.can_resume = false;
-        Ok(self.path.iter().try_for_each(|path| remove(&path.with_added_extension(BOOKMARK)))?)
     }
 
     pub fn resumes_at(&self) -> Option<u128> {
@@ -169,4 +168,28 @@ fn folder_of(path: &Path) -> PathBuf {
 fn remove(path: &Path) -> io::Result<()> {
     fs::remove_file(path)
         .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 4971.
+    #[test]
+    fn a_run_that_may_lack_messages_leaves_the_bookmark_where_it_was() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Destination::open(Some(&folder.path().join("all")), &Default::default(), true).unwrap();
+        let write_until = |mut destination: Destination, next| {
+            let chunk = Chunk { lines: b"{}\n".into(), entities: 1, next: Some(next), ..Chunk::default() };
+            destination.saved = None;
+            destination.write(&chunk, &mut Progress::new(), None).unwrap();
+            destination.abandon();
+        };
+        write_until(open(), 1);
+        let mut doubtful = open();
+        doubtful.forbid_resuming();
+        write_until(doubtful, 2);
+        let last = open();
+        assert_eq!((last.resumes_at(), last.file.metadata().unwrap().len()), (Some(1), 3));
+    }
 }

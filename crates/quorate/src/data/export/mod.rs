@@ -25,6 +25,7 @@ use destination::Destination;
 ///
 /// Without a key, --database or --namespace, it writes the whole project. The result has every write that
 /// was acknowledged before the command began. It shows all groups at one time, and so no part of a transaction.
+/// It can lack the messages that are queued after it has begun.
 #[derive(clap::Args)]
 #[command(
     after_help = "Examples:\n  quorate export User/ada > ada.jsonl\n  quorate export --kind Message --output mail.jsonl"
@@ -60,6 +61,8 @@ pub struct Chunk {
     next: Option<u128>,
     /// The position of a group that is left out here, since it is stopped.
     stopped: Option<u128>,
+    /// As in [`ScanGroupsResponse`](quorate_entity::scan::ScanGroupsResponse).
+    has_queued: bool,
 }
 
 impl Chunk {
@@ -99,7 +102,7 @@ pub fn run(Args { keys, output, resume, no_wait, group_by_group, selection, comm
             scan.read_time = destination.time(|| find_time(&client, &keys, &scan, &mut uncovered))?;
         }
         if arrived.is_err() || !uncovered.is_empty() {
-            destination.forbid_resuming()?;
+            destination.forbid_resuming();
         }
         match keys.is_empty() {
             true => export_groups(&client, scan, &uncovered, &mut destination)?,
@@ -179,8 +182,13 @@ fn export_groups(
     let (start, end) =
         (position(&scan.start)?, if scan.end.is_empty() { u128::MAX } else { position(&scan.end)? });
     let (mut progress, mut reached) = (Progress::new(), destination.resumes_at().unwrap_or(start));
-    let mut stopped = Vec::new();
+    let (mut stopped, mut has_queued) = (Vec::new(), false);
     pages::read(client, &scan, reached..end, |mut chunk| {
+        if chunk.has_queued && !std::mem::replace(&mut has_queued, true) {
+            remark!(
+                "This export may lack messages that were still queued at its time. To have all, stop their senders first."
+            );
+        }
         reached = chunk.next.unwrap_or(reached);
         // An export that is resumed must begin at the first group that was left out.
         chunk.next = chunk.stopped.or(chunk.next).filter(|_| stopped.is_empty());

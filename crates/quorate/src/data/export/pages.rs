@@ -162,6 +162,11 @@ fn read_page(
         waiting.extend(group.entities);
     }
     let next = (!page.next.is_empty()).then(|| position(&page.next)).transpose()?;
-    take(Chunk { next: next.filter(|_| stopped.is_none()), stopped, ..Chunk::of(waiting)? })?;
+    take(Chunk {
+        next: next.filter(|_| stopped.is_none()),
+        stopped,
+        has_queued: page.has_queued,
+        ..Chunk::of(waiting)?
+    })?;
     Ok(next)
 }

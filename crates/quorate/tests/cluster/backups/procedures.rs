@@ -250,10 +250,78 @@ fn a_recursive_delete_rides_out_the_restart_of_a_single_node() {
     assert!(has_succeeded && desk.mail().lines().count() == 1);
 }
 
+/// Changes both what the first batch has, and the rest.
+const WRITE_AT_BOTH_ENDS: &str =
+    "quorate put --project mail User/ada/A/1 && quorate put --project mail User/ada/Z/1";
+
+/// Bug 3611.
+#[test]
+fn the_export_of_a_key_reads_it_again_if_a_single_node_has_lost_its_state() {
+    let desk = Desk::new();
+    let (has_succeeded, _server) =
+        rides_out_a_restart(&desk, "quorate export --project mail User/ada --output out", WRITE_AT_BOTH_ENDS);
+    assert!(has_succeeded && desk.run("cat out") == desk.run("quorate export --project mail User/ada"));
+}
+
 #[test]
 #[should_panic(expected = "known issue 3611:")]
-fn known_issue_3611_the_export_of_a_group_that_is_written_rides_out_the_restart_of_a_single_node() {
-    let write = "quorate delete --project mail --recursive User/ada";
-    let export = "quorate export --project mail User/ada";
-    assert!(rides_out_a_restart(&Desk::new(), export, write).0, "known issue 3611: the export fails");
+fn known_issue_3611_the_export_of_a_project_that_is_written_rides_out_the_restart_of_a_single_node() {
+    let export = "quorate export --project mail";
+    assert!(
+        rides_out_a_restart(&Desk::new(), export, WRITE_AT_BOTH_ENDS).0,
+        "known issue 3611: the export fails"
+    );
+}
+
+/// A bookmark gives the export the time of the commit itself, which a busy sender's export gets by chance.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 4972:")]
+async fn known_issue_4972_an_export_has_the_messages_of_every_commit_that_it_has() {
+    use crate::client::{key, upsert};
+    let desk = Desk::new();
+    let (_server, client) = (desk.serve(""), desk.client("quorate-data"));
+    let credit = crate::build::send(key(&[("Debit", 1)]), upsert(key(&[("Credit", 1)])));
+    let written = client.commit(None, vec![upsert(key(&[("Debit", 1)])), credit]).await.unwrap();
+    let scan = quorate_entity::scan::ScanGroupsRequest {
+        start: vec![0; 16],
+        project_id: "test".into(),
+        with_entities: true,
+        all_databases: true,
+        all_namespaces: true,
+        ..Default::default()
+    };
+    let bookmark =
+        json!({ "scan": scan, "time": written.mutation_results[0].version, "bytes": 0, "entities": 0 });
+    std::fs::write(desk.path().join("all.resume"), bookmark.to_string()).unwrap();
+    let [then, now] =
+        [(); 2].map(|()| desk.run("quorate export --project test --output all --resume 2>&1 && cat all"));
+    assert!(
+        then.contains("Debit") && then.contains("may lack messages") != then.contains("Credit"),
+        "{then}"
+    );
+    assert!(now.contains("Credit") && !now.contains("may lack messages"), "{now}");
+    assert!(then.contains("Credit"), "known issue 4972: the debit has no credit");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 3120:")]
+async fn known_issue_3120_reading_a_backup_takes_less_memory_than_its_largest_group() {
+    let desk = Desk::new();
+    let (_server, client, url) = (desk.serve(""), desk.client("quorate-data"), desk.url());
+    let measure = "import os, sys; _, code, usage = os.wait4(os.spawnv(os.P_NOWAIT, sys.argv[1], sys.argv[1:]), 0); \
+                   print(usage.ru_maxrss // 1000); sys.exit(code != 0)";
+    let peak_mb = || {
+        let said = desk.run(&format!(
+            "quorate backup wait && python3 -c '{measure}' {BINARY} backup verify --from {url}"
+        ));
+        said.lines().last().unwrap().parse::<u64>().unwrap()
+    };
+    desk.run(&format!("quorate backup start --to {url}"));
+    let empty = peak_mb();
+    for part in 1..=64 {
+        let write = vec![crate::client::put_noise(1, part, 1_000_000)];
+        crate::open::insist(async || client.commit(None, write.clone()).await).await;
+    }
+    let more = peak_mb().saturating_sub(empty);
+    assert!(more < 32, "known issue 3120: a group of 64 MB takes {more} MB");
 }
