@@ -41,7 +41,7 @@ An independent review of the changed tests found five.
 | A test of narrow links | Bug 4596 |
 | A test of leases under a wrong date | Bug 4823 |
 | `a_node_refuses_javas_copy_of_a_commit_that_it_had_not_answered` | The test did not wait for the majority |
-| Two seeds of the backup's test under faults, together on four cores | Not traced |
+| Two seeds of the backup's test under faults, together on four cores | Not traced. Its output was not kept, and 147 later runs passed, 120 of them with up to eleven at once on two cores |
 | CI at `c38f9bc2` | The list of stored types lacked a field that is not encoded. A test of salvages met bug 4597. The definitions for Python lacked three new fields |
 | CI at `2ddb8ad6` | The test of what is left of bug 3071 did not fail as expected. It shows that only in some runs, and now requires only that the export fails |
 | CI at `d5fa1f96`: `quorate-check`, seed 524301697 | A gap in the backup. Bug 3502 is open again |
