@@ -20,6 +20,22 @@ The second rule alone gained nothing. With a milder overload, from 50% to 200%, 
 
 The peak itself was not run again.
 
-**What is left.** A link takes all the calls of the first 1.5 s, however many. So refusals went on for 15 to over 25 s after that overload.
+**The second fix.** A link took all the calls of 1.5 s after each pong, however many, so its queue still outgrew a commit's life. Now a ping that is 250 ms late shows the link's pace, by the answers that have come ahead of it.
+The link is full once the requests behind that ping would take 1.5 s at that pace.
+
+The small case was run again on real processes: five nodes and a gateway, whose way to them `tc` held to 4 Mbit/s. The three builds ran side by side on four cores, twice. At a steady 70%, none failed a call.
+
+| | `729cc945` | The first fix | Both |
+|---|---|---|---|
+| From 70% to 300%: failed, of 3,807 | 1,724, 1,662 | 1,789, 1,942 | 1,245, 1,206 |
+| Of those, `DEADLINE_EXCEEDED` | 1,721, 1,659 | 512, 533 | 5, 4 |
+| The last failure, in seconds after the overload, of 25 | 22, 24 | 17, 25 | 9, 7 |
+| From 50% to 200%: failed, of 2,637 | 222, 501 | 391, 395 | 361, 424 |
+| Of those, `DEADLINE_EXCEEDED` | 185, 456 | 51, 14 | 0, 0 |
+| The last failure | 13, 9 | 13, 8 | 1, 2 |
+
+Our first runs had throttled the nodes' links to each other too, and failed even at 70%. They were thrown away.
+
+**What is left.** A link still takes all the calls of a quarter of a second, and of 1.5 s if few answers come.
 
 **The tests** are those of this bug in `gateway/src/cluster/tests.rs`. `known_issue_2700_a_link_is_not_given_far_more_than_it_can_carry` is expected to fail.

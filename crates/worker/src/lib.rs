@@ -73,6 +73,7 @@ pub use pool::Pool;
 pub use quorate_route::{
     AttemptError, CommitRequest, Consistency, ReadRequest, ReadResult, SnapshotId, SnapshotUse,
 };
+pub use quorate_storage::chores;
 pub use quorate_transport::{boot_clock, uptime};
 pub use shared::Options;
 pub use spread::RESTLESS_VARIABLE;

@@ -11,7 +11,7 @@ use super::shares::{HARMLESS_WAIT, Standing};
 /// A ping may take this much longer than the path does, before new calls go elsewhere.
 const PATIENCE: Duration = Duration::from_millis(100);
 /// After this much, the node's transactions are given up too.
-const LAST_PATIENCE: Duration = Duration::from_millis(350);
+pub const LAST_PATIENCE: Duration = Duration::from_millis(350);
 /// Pings do not wait for admission. One from a node that keeps calls waiting counts as this much slower.
 const OVERLOAD_DELAY: Duration = Duration::from_millis(100);
 /// A worker's wait is a mean over about so long.

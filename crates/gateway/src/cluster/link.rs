@@ -26,12 +26,20 @@ pub struct Link {
     pub heard: Cell<Instant>,
     /// When it was last given a call.
     pub used: Cell<Instant>,
-    /// How many more bytes it has brought than it has been given, since its last ping.
-    pub surplus: Cell<i64>,
+    /// What has passed since its last ping.
+    pub traffic: RefCell<Traffic>,
     /// The token that the node judges its requests by.
     pub token: RefCell<Option<String>>,
     must_close: Notify,
     is_closed: Cell<bool>,
+}
+
+#[derive(Default)]
+pub struct Traffic {
+    /// How many more bytes a link has brought than it has been given.
+    pub surplus: i64,
+    pub requests: u64,
+    pub replies: u64,
 }
 
 /// A request that its asker has not let go.
@@ -76,9 +84,10 @@ impl Link {
         loop {
             inbox.expect_whole_frame();
             let bytes = inbox.fill_in_turns().await?;
-            self.surplus.set(self.surplus.get() + bytes as i64);
+            self.traffic.borrow_mut().surplus += bytes as i64;
             self.heard.set(uptime());
             while let Some((number, reply)) = inbox.pop_decoded()? {
+                self.traffic.borrow_mut().replies += 1;
                 if let Some(waiting) = self.waiting.borrow_mut().get_mut(&number) {
                     waiting.reply = Some(reply);
                     waiting.asker.wake_by_ref();
@@ -121,7 +130,9 @@ impl Link {
             self.waiting.borrow_mut().insert(number, waiting);
             let before = self.outbox.backlog();
             self.outbox.send(&(Head { number, project: project.into() }, request));
-            self.surplus.set(self.surplus.get() - self.outbox.backlog().saturating_sub(before) as i64);
+            let traffic = &mut *self.traffic.borrow_mut();
+            traffic.surplus -= self.outbox.backlog().saturating_sub(before) as i64;
+            traffic.requests += 1;
         }
         Asked { link: self.clone(), number }
     }

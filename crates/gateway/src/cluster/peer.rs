@@ -10,7 +10,7 @@ use quorate_protocol::{Instant, NodeId, Partition};
 use quorate_transport::{Reading, Readings};
 use tonic::Status;
 
-use super::health::{Grade, Health, Signs, Wait};
+use super::health::{Grade, Health, LAST_PATIENCE, Signs, Wait};
 use super::link::{Asked, Link};
 
 /// A worker gets a link of its own once so many calls for it in one second have had to go through another. A large
@@ -21,8 +21,10 @@ const CLOGGED_AFTER: Duration = Duration::from_millis(250);
 /// What has been given to a link cannot be taken back. If its queue grew to a call's whole life, it would carry only calls that have
 /// expired, and their retries would keep it so.
 const MAX_QUEUE: Duration = quorate_route::WRITE_LIFE.checked_div(3).expect("it is not zero");
-/// A link with this [surplus](Link::surplus) has a queue of answers, and not of requests. A call still reaches its node at once.
+/// A link with this [surplus](super::link::Traffic::surplus) has a queue of answers, and not of requests. A call still reaches its node at once.
 const SURPLUS_OF_ANSWERS: i64 = 256 << 10;
+/// Fewer replies do not show the pace of a link.
+const REPLIES_FOR_A_PACE: u64 = 16;
 
 /// A link for large requests is closed after this long without a sign of life. A node may leave a request unread for as long as
 /// that lives, and the ping behind it too.
@@ -95,6 +97,14 @@ impl Line {
         self.link.heard.get().since(self.pinged) * u32::from(self.awaits_pong)
     }
 
+    /// How long the requests behind that ping will take, at the pace of those answers.
+    fn queue_behind_ping(&self) -> Duration {
+        match &*self.link.traffic.borrow() {
+            traffic if traffic.replies < REPLIES_FOR_A_PACE => Duration::ZERO,
+            traffic => self.queue().mul_f64(traffic.requests as f64 / traffic.replies as f64),
+        }
+    }
+
     /// Closes a link for large requests that has stayed silent since it was given one. Its pings wait behind those requests, and
     /// so say nothing of the node's health. A silence counts only from when the gateway has been `attentive`.
     pub fn probe_bulk(&mut self, now: Instant, attentive: Instant) {
@@ -147,8 +157,7 @@ impl State {
         now: Instant,
     ) -> (Option<Rc<Link>>, Option<Lane>) {
         self.wanted = now;
-        let own =
-            Lane::Worker(partition.map_or(0, |it| it.0.checked_rem(self.active_workers).unwrap_or(it.0)));
+        let own = self.lane_of(partition);
         let of = |lane: Lane| self.lines.iter().find(|line| line.lane == lane).map(|line| line.link.clone());
         match (self.any_link(), of(if is_large { Lane::Bulk } else { own })) {
             (None, _) => (None, Some(own)),
@@ -160,6 +169,18 @@ impl State {
                 (other, (self.detours.1 >= DETOURS_FOR_A_LINK).then_some(own))
             }
         }
+    }
+
+    fn lane_of(&self, partition: Option<Partition>) -> Lane {
+        Lane::Worker(partition.map_or(0, |it| it.0.checked_rem(self.active_workers).unwrap_or(it.0)))
+    }
+
+    /// Whether this partition's worker has a majority, and has been heard so lately that a silence must be another's.
+    pub fn has_just_served(&self, partition: Option<Partition>, now: Instant) -> bool {
+        let line = self.lines.iter().find(|line| line.lane == self.lane_of(partition));
+        line.is_some_and(|it| {
+            it.condition < Condition::CutOff && now.since(it.link.heard.get()) < LAST_PATIENCE / 2
+        })
     }
 
     /// A link for a small request.
@@ -216,8 +237,13 @@ impl State {
 
     /// Whether this link has so long a queue of requests that it must be given no more calls.
     pub fn is_full(&self, link: &Rc<Link>) -> bool {
-        link.surplus.get() < SURPLUS_OF_ANSWERS
-            && self.lines.iter().any(|line| Rc::ptr_eq(&line.link, link) && line.queue() > MAX_QUEUE)
+        // The last pings have waited in the same queue, so only the shortest tells what the path takes.
+        let late = self.health.way().map_or(Duration::MAX, |(shortest, _)| shortest + CLOGGED_AFTER);
+        let is_full = |line: &Line| {
+            line.queue() > MAX_QUEUE || (line.queue() > late && line.queue_behind_ping() > MAX_QUEUE)
+        };
+        link.traffic.borrow().surplus < SURPLUS_OF_ANSWERS
+            && self.lines.iter().any(|line| Rc::ptr_eq(&line.link, link) && is_full(line))
     }
 
     /// How long calls wait at its slowest worker.

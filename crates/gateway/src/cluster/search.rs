@@ -272,6 +272,9 @@ impl Nodes for Rc<Cluster> {
             let is_lost = || match home.grade.get() {
                 Grade::Down => true,
                 Grade::CutOff if copies.running.is_empty() => true,
+                Grade::Silent if home.state.borrow().has_just_served(self.partition_of(Some(group)), now) => {
+                    false
+                }
                 _ => self.choose(Some(group), &[node]).is_some_and(|other| !other.grade.get().is_failing()),
             };
             if is_failing && is_lost() {
@@ -279,7 +282,7 @@ impl Nodes for Rc<Cluster> {
             }
             let is_sent = !copies.running.is_empty() || copies.send(&home, now);
             let left = copies.expires.since(now);
-            let ended = copies.wait(now, if is_sent { left } else { left.min(PAUSE) }).await;
+            let ended = copies.wait(now, if is_sent && !is_failing { left } else { left.min(PAUSE) }).await;
             now = uptime();
             if let Some((_, Some(answer))) = ended {
                 if answer.result.is_ok() && order.method.writes() {

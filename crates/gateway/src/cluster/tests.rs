@@ -235,6 +235,31 @@ async fn a_call_is_refused_unsent_if_its_link_has_seconds_of_queue() {
     assert!(LocalSet::new().run_until(among([Habit::Clogs; 2], test)).await);
 }
 
+/// Bug 2700.
+#[test]
+fn a_link_is_full_once_its_pace_shows_that_it_has_been_given_seconds_of_requests() {
+    let is_full = |(late_by, requests, replies)| {
+        let (mut state, link, now) =
+            (peer::State::default(), Rc::<link::Link>::default(), quorate_transport::uptime());
+        let welcome = Welcome {
+            cluster: 1,
+            node: node(0),
+            process: 1,
+            workers: 1,
+            pong: Pong::default(),
+            identity: None,
+        };
+        state.add(peer::Lane::Worker(0), link.clone(), &welcome, now, now);
+        state.health.measure(Duration::ZERO, &welcome.pong);
+        state.lines[0].awaits_pong = true;
+        link.heard.set(now + Duration::from_millis(late_by));
+        link.traffic.replace(link::Traffic { surplus: 0, requests, replies });
+        state.is_full(&link)
+    };
+    assert_eq!([(300, 300, 30), (600, 180, 60)].map(is_full), [true; 2]);
+    assert_eq!([(600, 70, 60), (100, 3000, 30), (600, 300, 2)].map(is_full), [false; 3]);
+}
+
 /// Bug 4882.
 #[tokio::test]
 async fn a_call_is_sent_although_large_answers_hold_up_the_pong() {
@@ -282,6 +307,29 @@ async fn a_node_that_holds_calls_back_stops_further_copies_only_of_its_own_group
         };
         assert_eq!(LocalSet::new().run_until(among([Habit::Refuses, Habit::Commits], test)).await, answers);
     }
+}
+
+/// Bug 2551. Nothing carries the second worker's link, and every group is the first worker's.
+#[tokio::test]
+async fn one_silent_worker_does_not_end_the_transactions_of_another() {
+    let test = async |cluster: &Rc<Cluster>| {
+        let (home, now) = (cluster.peer(node(0)).unwrap(), quorate_transport::uptime());
+        let link = home.state.borrow().any_link().unwrap();
+        let pong = Pong { clock: now, ..Pong::default() };
+        let welcome = Welcome { cluster: 1, node: home.id, process: 1, workers: 2, pong, identity: None };
+        home.state.borrow_mut().add(peer::Lane::Worker(1), Rc::default(), &welcome, now, now);
+        until(|| home.grade.get() == Grade::Silent).await;
+        let order = Order::plain(Method::Commit, Library::None, Default::default());
+        for _ in 0..10 {
+            let limit = Limit::Read(Instant::now() + Duration::from_secs(60));
+            if cluster.to_home(home.id, GroupId([1; 16]), &order, limit).await.is_ok() {
+                return true;
+            }
+            link.ask("", &Request::Ping).await;
+        }
+        false
+    };
+    assert!(LocalSet::new().run_until(among([Habit::Commits; 2], test)).await);
 }
 
 #[tokio::test]

@@ -6,6 +6,7 @@ use std::time::Duration;
 use quorate_api::wire::{Condition, Pong, Reply, Request};
 use quorate_protocol::{Instant, NodeId, Partition, RegionId};
 use quorate_transport::uptime;
+use quorate_worker::chores;
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 use tonic::Status;
@@ -246,7 +247,7 @@ impl Cluster {
             return;
         }
         (line.pinged, line.awaits_pong) = (now, true);
-        line.link.surplus.set(0);
+        line.link.traffic.take();
         let (cluster, peer, link) = (self.clone(), peer.clone(), line.link.clone());
         let asking = link.ask("", &Request::Ping);
         spawn_local(async move {
@@ -394,7 +395,7 @@ impl Cluster {
 
     /// Gives every link the token that the file has now. Calls in progress keep the old one.
     fn renew_token(&self) {
-        let Ok(token @ Some(_)) = self.dialer.token() else { return };
+        let Some(token @ Some(_)) = chores::note("reading the token", self.dialer.token()) else { return };
         for peer in self.known.peers.borrow().values() {
             let state = &mut *peer.state.borrow_mut();
             for line in state.lines.iter().filter(|line| line.link.token.borrow().is_some()) {
