@@ -163,7 +163,7 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "Some background work of {{ $labels.instance }} keeps failing. `quorate status` says which, and why."
+          summary: "Some background work of {{ $labels.instance }} keeps failing. `quorate status`, or a gateway's log, says which, and why."
       - alert: QuorateCertificateExpiresSoon
         expr: quorate_certificate_seconds_left < 60 * 86400
         labels: { severity: warning }

@@ -9,7 +9,7 @@
 **The fix.** Each of those notes how its round has ended (`storage/chores.rs`). A failure that lasts for 10 s shows in `quorate status`, makes the cluster "Degraded", and counts in `quorate_failing_background_tasks`.
 Any region may deliver a message or end a lock, so those two go by what is still left after 8 s, and log their own attempts' errors only for debugging.
 
-The loops that accept clients, and that save the time and the place of the data folder, note their rounds too. A failure to accept peers shows only in the health of the links.
+The loops that accept clients, and that save the time and the place of the data folder, note their rounds too. [Bug 5110](bug-5110-four-more-loops-drop-their-errors.md) has the rest.
 
 Other loops already had a signal: gossip and links the peers' health, tokens and the clock `/readyz`, the backup `backup status` and its lag, and checkpoints the node's restart.
 

@@ -32,6 +32,10 @@ pub fn scrape(nodes: impl Iterator<Item = (String, bool)>) -> prometheus::Result
     nodes.for_each(|(node, is_healthy)| healthy.with_label_values(&[node]).set(is_healthy.into()));
     let registry = prometheus::Registry::new();
     registry.register(Box::new(healthy))?;
+    let help = "Background tasks that have been failing for 10 s. The log names them.";
+    let failing = prometheus::IntGauge::new("quorate_failing_background_tasks", help)?;
+    failing.set(quorate_worker::chores::lasting_failures().len() as i64);
+    registry.register(Box::new(failing))?;
     quorate_api::flush_metrics();
     prometheus::TextEncoder::new().encode_to_string(&[prometheus::gather(), registry.gather()].concat())
 }

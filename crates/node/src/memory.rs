@@ -37,8 +37,10 @@ pub async fn keep_within(memory_mib: usize, cache_mib: usize, store: Weak<Store>
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
         let Some(store) = store.upgrade() else { return };
-        let taken = read_to_string("/proc/self/status").ok().and_then(|status| own_mib(&status));
-        store.resize_cache(affordable_mib(memory_mib, cache_mib, taken.unwrap_or(0)) << 20);
+        let status = read_to_string("/proc/self/status");
+        if let Some(status) = quorate_storage::chores::note("measuring this node's memory", status) {
+            store.resize_cache(affordable_mib(memory_mib, cache_mib, own_mib(&status).unwrap_or(0)) << 20);
+        }
     }
 }
 

@@ -39,6 +39,10 @@ pub fn control_runtime() -> io::Result<Runtime> {
     runtime.enable_all().build()
 }
 
+pub(crate) fn note_accepting(ending: Result<(), &std::io::Error>) {
+    quorate_storage::chores::note("accepting peers", ending);
+}
+
 impl Node {
     /// Starts the node, in the same way at its first start, at a restart and on an empty disk. With
     /// an empty disk it waits until a cluster says who it is, and reports that in `waiting`. The error
@@ -147,7 +151,7 @@ impl Node {
         let accepting = node.clone();
         if let Some(listener) = listener {
             tokio::spawn(async move {
-                transport.listen(&listener, move |accepted| accepting.accept(accepted)).await
+                transport.listen(&listener, move |accepted| accepting.accept(accepted), note_accepting).await
             });
         }
         Ok(node)

@@ -259,15 +259,18 @@ impl Transport {
     }
 
     /// Hands each connection that passes the handshake to `serve`, which is called on another
-    /// thread and must not block.
+    /// thread and must not block. `note` is told how each attempt to accept one has ended.
     pub async fn listen(
         self: &Arc<Self>,
         listener: &TcpListener,
         serve: impl Fn(Accepted) + Clone + Send + 'static,
+        note: impl Fn(Result<(), &io::Error>),
     ) {
         let mut unfinished = VecDeque::<AbortOnDropHandle<()>>::new();
         loop {
-            let Ok((socket, address)) = listener.accept().await else {
+            let accepted = listener.accept().await;
+            note(accepted.as_ref().map(drop));
+            let Ok((socket, address)) = accepted else {
                 // Probably out of file descriptors, which trying again at once will not cure.
                 tokio::time::sleep(Duration::from_millis(50)).await;
                 continue;

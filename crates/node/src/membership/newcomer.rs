@@ -63,7 +63,7 @@ pub async fn await_membership(
     };
     let (map, known) = tokio::select! {
         admitted = newcomer.run(steps) => admitted?,
-        () = transport.listen(listener, serve) => unreachable!("listening never ends"),
+        () = transport.listen(listener, serve, crate::start::note_accepting) => unreachable!("listening never ends"),
     };
     waiting.send_replace(None);
     let map = ClusterMap::decode(&map, config.cluster.shards)?;

@@ -108,6 +108,21 @@ async fn a_demos_gateways_serve_while_their_region_is_dark_and_across_their_own_
     eventually("the demo starts it again", async || listed()[0].pid.is_some_and(|next| next != pid)).await;
 }
 
+/// Bug 5110.
+#[tokio::test]
+async fn a_gateway_that_cannot_read_its_token_says_so_in_its_metrics() {
+    let rig = crate::open::three_regions(|options| options.secure = true).await;
+    let flags = format!("--nodes {} --ca certs/ca.pem --token-file root.token", rig.nodes[0].endpoint);
+    let (_gateway, endpoint) = start(rig.demo.dir(), &flags).await;
+    eventually("it has read its token", async || Client::new(&endpoint).count(1).await.is_ok()).await;
+    let [file, aside] = ["root.token", "aside"].map(|name| rig.demo.dir().join(name));
+    for (from, to, count) in [(&file, &aside, 1), (&aside, &file, 0)] {
+        std::fs::rename(from, to).unwrap();
+        let failing = async || quorate_lab::metric(&endpoint, "quorate_failing_background_tasks").await;
+        eventually("the metric follows", async || failing().await.unwrap() == Some(count)).await;
+    }
+}
+
 #[tokio::test]
 async fn a_gateway_finds_all_nodes_from_one_and_leaves_a_paused_one_until_it_is_back() {
     let rig = Rig::start_with(|options| options.secure = true).await;

@@ -59,7 +59,7 @@ impl Server {
         let address = listener.local_addr().unwrap().to_string();
         let (admit, admitted) = mpsc::unbounded_channel();
         let serve = move |accepted: Accepted| admit.send(accepted.from.name).unwrap();
-        tokio::spawn(async move { Arc::new(transport).listen(&listener, serve).await });
+        tokio::spawn(async move { Arc::new(transport).listen(&listener, serve, |_| ()).await });
         Server { member: Member { id: ID, name, address, role: Role::Active }, admitted }
     }
 
@@ -216,7 +216,9 @@ async fn only_members_may_call_and_a_retirement_ends_the_connections_that_are_op
     let address = listener.local_addr().unwrap().to_string();
     let (server, (admit, mut admitted)) = (member(&map, &a.name, a.id), mpsc::unbounded_channel());
     let peers = server.peers.clone().unwrap();
-    tokio::spawn(async move { server.listen(&listener, move |accepted| drop(admit.send(accepted))).await });
+    tokio::spawn(async move {
+        server.listen(&listener, move |accepted| drop(admit.send(accepted)), |_| ()).await
+    });
 
     let outside = NodeId { number: 1, ..b.id };
     for (name, id) in [("stranger", outside), ("stranger", b.id), (&b.name, outside)] {
@@ -249,7 +251,7 @@ async fn an_old_greeting_moves_a_member_only_if_its_sender_has_joined_no_fork_si
         node.peers = Some(Peers::new(Directory::new(map.clone()), known));
         let node = Arc::new(node);
         let serving = node.clone();
-        tokio::spawn(async move { serving.listen(&listener, drop).await });
+        tokio::spawn(async move { serving.listen(&listener, drop, |_| ()).await });
         node
     };
     for (others_now, verdict) in [(home, None), (moved, Some(Refusal::Forked))] {
@@ -271,7 +273,7 @@ async fn a_retired_name_is_refused_for_every_purpose_whatever_its_own_map_says()
     let server = member(&quorate_cluster::testing::with_retired(stale.clone(), b.id), &a.name, a.id);
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    tokio::spawn(async move { server.listen(&listener, drop).await });
+    tokio::spawn(async move { server.listen(&listener, drop, |_| ()).await });
 
     for purpose in [
         Purpose::Stream(Partition(0)),
