@@ -17,4 +17,12 @@ A group that is damaged, or empty in an unconfirmed state, is everybody's. Confi
 
 **The test.** `roster::tests::a_project_is_given_none_of_its_neighbours_groups_and_does_not_read_them`, in the worker. In the case that showed it, none of 60 queries now fails, and the median takes 10 ms.
 
+**The check's seeds** ran once each at `d8a6ed7f`, with their flags, but on four cores of a machine with a load average of 85 to 116. They had had six or eight. No finding was a query that was refused for its share, **but two runs failed.**
+
+| Seed | Result |
+|---|---|
+| 30062845 | Passed, in 671 s |
+| 94871803 | Failed after 162 s, before this bug used to show. 41 calls failed in a calm spell, nearly all with `commit/turn` (bug 972), and two transactions were aborted at a silent node (bug 2551) |
+| 777135728 | Failed after 508 s, with tests on the same cores. 27 requests made no progress, with `retry/turn` and `commit/turn` |
+
 **The cost.** About 40 bytes a group, and one entry in a table for each write, from a node's first such query until an hour after it has last built an index or scanned. Shards beyond 1.5 million groups are read as before. `ScanGroups` still reads every project's groups.
