@@ -15,4 +15,19 @@ That cap was no cgroup, so every process had the limits of a large machine. The 
 | 3083 | 1,400 watches of 2 MB each at a gateway, one after another | 11, 235 | 99 were opened, and the others got `UNAVAILABLE` |
 
 The figures are of whole processes, with their caches and write buffers. So they show that the gigabytes are gone, and not that each limit is exact.
-The other limits of `docs/limits.md` were not tried here, nor was a small node, for which [bug 3083](../bugs/bug-3083-a-small-nodes-memory-can-be-exhausted.md) is still open.
+
+## A small node
+
+Three nodes had two partitions and `memory_mib = 512`, again with no cgroup. One was called directly over HTTP, for 6 to 20 s. Each figure is one run's peak of anonymous memory, in MiB. An idle node has 20.
+
+| Load | `d8a6ed7f` | With admission's limits cut | With connections and backlogs cut too |
+|---|---|---|---|
+| 290 clients commit 9 MB each | 554 | 512 | |
+| 670 clients of four projects leave replies of 4 MB unread | 529 | 492 | |
+| 60 clients commit 1.2 million values each | 452 | 427 | |
+| 16 clients abandon transactions that have read 200 KB of keys | 195 | 179 | |
+| 8,000 clients commit 60 KB each, without a majority | 1,012 | 1,120 | 236 |
+| 40 clients write about a gigabyte beside a peer with 1 Mbit/s | 1,128 | 1,114 | 400 |
+
+Without the slow peer, the last load takes 374. **We had guessed that admission's limits were what mattered, and that was wrong.** The first two loads would still end a node under a real cap of 512 MiB, so [bug 3083](../bugs/bug-3083-a-small-nodes-memory-can-be-exhausted.md) stays open.
+The limits on what one transaction may load or rewrite, on queued messages and on snapshots were not tried.

@@ -30,8 +30,8 @@ pub struct Settings {
     /// The calls that one project may have in progress at one worker.
     pub max_requests: usize,
     /// The bytes that large calls may hold at the whole node. The workers divide as many again among them, for
-    /// ordinary calls.
-    pub max_request_bytes: usize,
+    /// ordinary calls. By default that follows the memory.
+    pub max_request_bytes: Option<usize>,
     /// The node's memory.
     pub memory: Memory,
     /// The number of the node's workers.
@@ -47,7 +47,7 @@ impl Default for Settings {
         let quorate_protocol::Settings { catch_up_window, demand_window, .. } = Default::default();
         Settings {
             max_requests: 8192,
-            max_request_bytes: 256 * MIB,
+            max_request_bytes: None,
             memory: Memory::AMPLE,
             workers: 1,
             catch_up_window,
@@ -199,7 +199,9 @@ impl Class {
             of_the_late: Part::LeastHopeless,
             max_hold: None,
         };
-        let for_each_worker = |total: usize| (total / settings.workers).max(total.min(32 * MIB));
+        let mib = |usual: usize| settings.memory.cut_if_small(usual * MIB);
+        let max_request_bytes = settings.max_request_bytes.unwrap_or(mib(256));
+        let for_each_worker = |total: usize| (total / settings.workers).max(total.min(mib(32)));
         let cores = settings.workers.max(4) as f64 / 32.0;
         let share_of_cores = |burst| Some(Quota::of_cores(cores * MICROS_PER_SECOND, burst));
         let share_of_disk = Some(Quota::of_disk(SHARE_OF_DISK * MICROS_PER_SECOND, 500_000));
@@ -214,11 +216,11 @@ impl Class {
         let call = Rules {
             max_in_progress: Amount {
                 requests: Amount::with_room_for_others(settings.max_requests),
-                bytes: for_each_worker(settings.max_request_bytes),
+                bytes: for_each_worker(max_request_bytes),
             },
             waits_for_room: false,
             per_turn: Some(128),
-            max_waiting: Amount { requests: settings.max_requests, bytes: 64 * MIB },
+            max_waiting: Amount { requests: settings.max_requests, bytes: mib(64) },
             max_wait: millis(500),
             late_after: Some(millis(100)),
             ..open.clone()
@@ -231,7 +233,7 @@ impl Class {
         let background = |threads, burst| Rules {
             max_in_progress: requests(threads),
             quota: share_of_cores(burst),
-            max_waiting: Amount { requests: 8192, bytes: 64 * MIB },
+            max_waiting: Amount { requests: 8192, bytes: mib(64) },
             ..open.clone()
         };
         let at_once = |max_in_progress| Rules { max_in_progress, max_wait: Duration::ZERO, ..open.clone() };
@@ -253,12 +255,12 @@ impl Class {
                 Rules { max_in_progress: UNLIMITED, max_waiting: UNLIMITED, per_turn: Some(256), ..call }
             }
             Class::Forwarded => {
-                let bytes = (128 * MIB / settings.workers).clamp(16 * MIB, 64 * MIB);
+                let bytes = (mib(128) / settings.workers).clamp(16 * MIB, mib(64));
                 Rules { per_turn: Some(256), max_waiting: Amount { bytes, ..call.max_waiting }, ..call }
             }
             Class::Commit => Rules {
                 // Each of them may be in the queues of all its partition's links.
-                max_in_progress: bytes(for_each_worker(64 * MIB)),
+                max_in_progress: bytes(for_each_worker(mib(64))),
                 per_turn: None,
                 quota: Some(Quota::adaptive(
                     Adaptive {
@@ -301,16 +303,16 @@ impl Class {
                 late_after: Some(Duration::ZERO),
                 ..open
             },
-            Class::LargeCall => at_once(bytes(settings.max_request_bytes)),
+            Class::LargeCall => at_once(bytes(max_request_bytes)),
             Class::BulkWrite => {
                 let quota = Some(Quota::of_disk(SHARE_OF_DISK * MICROS_PER_SECOND, BULK_BURST_MICROS));
-                Rules { quota, max_waiting: bytes(64 * MIB), ..open }
+                Rules { quota, max_waiting: bytes(mib(64)), ..open }
             }
             Class::LargeRoute => large_commit(millis(3500)),
             // A longer wait would make the router try another region as well.
             Class::LargeCommit => large_commit(millis(700)),
             Class::LargeOutcome => Rules { quota: share_of_disk, ..at_once(UNLIMITED) },
-            Class::Reply => at_once(bytes(128 * MIB)),
+            Class::Reply => at_once(bytes(mib(128))),
             Class::HeavyRead => Rules { quota: share_of_cores(750_000), ..open },
             Class::Prepare => background(4, 500_000),
             // Many of these wait for the disk.

@@ -2,6 +2,8 @@
 
 /// The usual limits and the caches fit in this much.
 const AMPLE_MIB: usize = 8192;
+/// With less, even the limits shrink that only unusual loads fill.
+const SMALL_MIB: usize = 2048;
 /// With less, one project could no longer hold the largest request and its reply.
 const LEAST_MIB: usize = 512;
 
@@ -19,6 +21,16 @@ impl Memory {
     /// This node's part of a limit that holds with ample memory.
     pub fn part_of(self, usual: usize) -> usize {
         usual * self.mib.clamp(LEAST_MIB, AMPLE_MIB) / AMPLE_MIB
+    }
+
+    /// Whether [`Memory::cut_if_small`] cuts anything.
+    pub fn is_small(self) -> bool {
+        self.mib < SMALL_MIB
+    }
+
+    /// This node's part of a limit that ordinary overload does not fill. Large calls need it whole, so only a small node cuts it.
+    pub fn cut_if_small(self, usual: usize) -> usize {
+        usual * self.mib.clamp(LEAST_MIB, SMALL_MIB) / SMALL_MIB
     }
 }
 

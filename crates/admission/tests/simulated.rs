@@ -77,7 +77,7 @@ fn one_project_cannot_fill_a_limit_on_requests() {
 
 #[test]
 fn one_project_cannot_fill_a_limit_on_bytes_and_a_refusal_names_it() {
-    let mut rig = Rig::new(Settings { max_request_bytes: 1000, ..Settings::default() });
+    let mut rig = Rig::new(Settings { max_request_bytes: Some(1000), ..Settings::default() });
     let call = |tenant| Request::new(Class::Call, tenant).holding(50);
     let held = [GREEDY, MODEST].map(|tenant| rig.fill(call(tenant)));
     assert_eq!(held.each_ref().map(Vec::len), [15, 4]);
@@ -687,12 +687,24 @@ fn known_issue_3113_an_import_writes_a_thousand_groups_a_second_beside_an_idle_p
     assert_eq!(groups, 60_000, "known issue 3113: the import has written too few groups in a minute");
 }
 
+/// Bug 3083.
 #[test]
-#[should_panic(expected = "known issue 3083:")]
-fn known_issue_3083_what_one_worker_admits_fits_in_a_small_nodes_memory() {
+fn what_one_worker_admits_fits_in_a_small_nodes_memory() {
     let mut rig = Rig::new(Settings { memory: Memory { mib: 512 }, workers: 1, ..Settings::default() });
     let classes = [Class::Call, Class::Forwarded, Class::LargeCommit, Class::Commit, Class::Reply];
     let held: usize =
         classes.map(|class| rig.fill(Request::new(class, GREEDY).holding(MIB)).len()).iter().sum();
-    assert!(held < 512, "known issue 3083: one project's requests hold {held} MiB");
+    assert!(held < 256, "one project's requests hold {held} MiB");
+}
+
+/// A request may take 64 MiB while it is decoded, and a read 32 MiB.
+#[test]
+#[should_panic(expected = "known issue 3083:")]
+fn known_issue_3083_what_the_background_threads_may_take_fits_in_a_small_nodes_memory() {
+    let mut rig = Rig::new(Settings { memory: Memory { mib: 512 }, ..Settings::default() });
+    let held: usize = [(Class::Prepare, 64), (Class::MediumRead, 32), (Class::LongRead, 32)]
+        .map(|(class, mib)| mib * rig.fill(Request::new(class, GREEDY)).len())
+        .iter()
+        .sum();
+    assert!(held < 256, "known issue 3083: one project's threads may take {held} MiB");
 }

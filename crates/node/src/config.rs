@@ -74,9 +74,8 @@ pub struct Config {
     pub cached_groups: Option<usize>,
     /// The most calls that one project may have in progress at each worker. By default that follows the memory.
     pub max_requests: Option<usize>,
-    /// The memory that ordinary calls may hold, and as much again for large ones.
-    #[serde(default = "number::<256>")]
-    pub max_request_mib: usize,
+    /// The memory that ordinary calls may hold, and as much again for large ones. By default that follows the memory.
+    pub max_request_mib: Option<usize>,
     /// How long a node may be silent before its shards are rebuilt on others. Zero stands for ever.
     #[serde(default = "number::<1800>")]
     pub rebuild_after_s: usize,
@@ -315,7 +314,7 @@ impl Config {
             admission: quorate_admission::Settings {
                 memory,
                 max_requests: self.max_requests.unwrap_or(memory.part_of(usual.max_requests)),
-                max_request_bytes: self.max_request_mib << 20,
+                max_request_bytes: self.max_request_mib.map(|mib| mib << 20),
                 workers: self.worker_count(),
                 catch_up_window: protocol.catch_up_window,
                 demand_window: protocol.demand_window,
@@ -421,7 +420,7 @@ impl Config {
             ("cache_mib", self.cache_mib.unwrap_or(1), 1 << 24),
             ("memory_mib", self.memory_mib.unwrap_or(1), 1 << 27),
             ("max_requests", self.max_requests.unwrap_or(1), 1 << 24),
-            ("max_request_mib", self.max_request_mib, 1 << 20),
+            ("max_request_mib", self.max_request_mib.unwrap_or(1), 1 << 20),
         ];
         if let Some((field, _, most)) = sizes.iter().find(|(_, size, most)| !(1..=*most).contains(size)) {
             return Err(format!("`{field}` must be from 1 to {most}"));

@@ -212,6 +212,11 @@ impl Session {
         }
     }
 
+    /// The bytes that wait to be sent, on all its connections.
+    pub fn backlog(&self) -> usize {
+        self.bulk.iter().chain([&self.stream]).map(Outbox::backlog).sum()
+    }
+
     /// Whether the peer has fallen so far behind on any connection that the session must end.
     pub fn overflowed(&self) -> bool {
         self.stream.overflowed() || self.bulk.iter().any(Outbox::overflowed)

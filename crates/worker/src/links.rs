@@ -30,6 +30,9 @@ use self::listen::listen;
 use crate::shared::Shared;
 use crate::{Driver, PerWorker, Worker};
 
+/// At a small node, a link's connections share its part of this limit. At others, each has only its own.
+const SMALL_NODES_BACKLOG: usize = 256 << 20;
+
 /// The links of one partition.
 pub struct Links {
     shared: Arc<Shared>,
@@ -72,13 +75,15 @@ impl Links {
     fn inspect(self: &Arc<Self>, attempts: &mut BTreeMap<NodeId, Arc<Attempts>>) {
         let (worker, halted) = (PerWorker::<Worker>::own(), self.shared.failure.has_happened());
         let wanted = if halted { BTreeSet::new() } else { self.driver().look(|host, _| host.peers()) };
-        let are_full = worker.admission().are_links_full();
+        let (are_full, memory) = (worker.admission().are_links_full(), self.shared.options.admission.memory);
         let mut live = self.live();
         live.retain(|peer, link| {
             link.decide_on_copies(self.shared.options.copies, are_full);
             self.report_large_messages(&link.session);
             let end = if halted {
                 Some("this node's disk failed")
+            } else if memory.is_small() && link.session.backlog() > memory.cut_if_small(SMALL_NODES_BACKLOG) {
+                Some("the peer does not keep up, and this node has little memory")
             } else {
                 link.inspect(wanted.contains(peer), worker.index())
             };

@@ -59,7 +59,7 @@ impl Workers {
             admission: ControllerCell::new(&options.admission),
             loads: (0..workers).map(|_| Default::default()).collect(),
             failure: Failure::default(),
-            gatherer: Default::default(),
+            gatherer: crate::gather::Gatherer::new(options.admission.memory),
             lowest_floor: 0.into(),
             feeds: Default::default(),
             tabs: Default::default(),

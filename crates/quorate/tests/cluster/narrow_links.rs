@@ -20,6 +20,26 @@ async fn a_large_write_crosses_a_narrow_link_once() {
     }
 }
 
+/// Bug 3083. The writes have 120 MB, which a larger node would keep for that peer.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_small_node_keeps_little_for_a_slow_peer() {
+    let rig = crate::open::three_regions(|options| {
+        (options.partitions, options.settings) = (Some(1), vec!["memory_mib=512".into()])
+    })
+    .await;
+    let client = &rig.client(UsEast);
+    rig.inject(Fault::Bandwidth { region: UsWest, mbit: 1.0 }).await;
+    let writer = async |group| {
+        for _ in 0..10 {
+            crate::open::insist(async || client.commit(None, vec![put_noise(group, 1, 60_000)]).await).await;
+        }
+    };
+    futures_util::future::join_all((1..=200).map(writer)).await;
+    let log = || std::fs::read_to_string(&rig.node(UsEast).log).unwrap();
+    eventually("the backlog is dropped", async || log().contains("this node has little memory")).await;
+    rig.mend().await;
+}
+
 /// The link carries each of these writes in two seconds, and a call may take ten. But in the second before the link is found
 /// narrow, its sockets are given twenty seconds' worth of entries.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -36,8 +36,10 @@ pub const KEPT_FOR: Duration = Duration::from_secs(3600);
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 /// All of them, each with when it was last used. None is taken out while a query holds it, so all their memory is counted here.
-#[derive(Default)]
-pub struct Indexes(Mutex<FxHashMap<GlobalIndex, (Arc<Index>, Instant)>>);
+pub struct Indexes {
+    all: Mutex<FxHashMap<GlobalIndex, (Arc<Index>, Instant)>>,
+    max_bytes: usize,
+}
 
 /// One index.
 pub struct Index {
@@ -168,6 +170,10 @@ pub fn lock_unless<'a, T>(
 }
 
 impl Indexes {
+    pub fn new(memory: quorate_admission::Memory) -> Indexes {
+        Indexes { all: Mutex::default(), max_bytes: memory.cut_if_small(MAX_BYTES) }
+    }
+
     /// The index, once it shows all that these shards have applied before this call, unless there is no room for it. If the
     /// `inquiry` ends the work, the next call goes on with it.
     pub fn current(
@@ -195,14 +201,14 @@ impl Indexes {
             unconfirmed: content.unconfirmed.iter().map(|(&group, &reading)| (group, reading)).collect(),
         };
         // One that would not even fit alone is not tried again.
-        guard.take_if(|content| matches!(result, Ok(false)) && content.size() > MAX_BYTES / 8 * 7);
+        guard.take_if(|content| matches!(result, Ok(false)) && content.size() > self.max_bytes / 8 * 7);
         has_room(guard.as_ref().map_or(0, Content::size));
         drop(guard);
         Ok(result?.then_some((index, receipt)))
     }
 
     fn find(&self, store: &Store, definition: &GlobalIndex) -> Arc<Index> {
-        let mut all = self.0.lock();
+        let mut all = self.all.lock();
         if let Some((index, used)) = all
             .get_mut(definition)
             .filter(|(index, _)| index.watch.weight().is_some() && !index.is_damaged.load(Relaxed))
@@ -227,23 +233,23 @@ impl Indexes {
 
     /// Takes out the idle indexes that were used least recently, while there are too many. Returns whether the rest fit, and those.
     fn make_room(&self) -> (bool, Vec<Arc<Index>>) {
-        let (mut dropped, mut all) = (Vec::new(), self.0.lock());
+        let (mut dropped, mut all) = (Vec::new(), self.all.lock());
         let mut bytes: usize = all.values().map(|(index, _)| index.size()).sum();
-        while all.len() > MAX_INDEXES || bytes > MAX_BYTES {
+        while all.len() > MAX_INDEXES || bytes > self.max_bytes {
             let idle = all.values().filter(|(index, _)| Arc::strong_count(index) == 1);
             let Some((oldest, _)) = idle.min_by_key(|(_, used)| *used).cloned() else { break };
             all.remove(&oldest.definition);
             bytes = bytes.saturating_sub(oldest.size());
             dropped.push(oldest);
         }
-        (bytes <= MAX_BYTES, dropped)
+        (bytes <= self.max_bytes, dropped)
     }
 
     /// Takes out the indexes that nobody has used for long, or whose watches have left no room. Dropping those takes time.
     pub fn expire(&self, now: Instant) -> Vec<Arc<Index>> {
         let (_, mut dropped) = self.make_room();
         dropped.extend(
-            self.0.lock().extract_if(|_, (_, used)| now > *used + KEPT_FOR).map(|(_, (index, _))| index),
+            self.all.lock().extract_if(|_, (_, used)| now > *used + KEPT_FOR).map(|(_, (index, _))| index),
         );
         dropped
     }

@@ -100,12 +100,18 @@ pub enum Gathering {
 }
 
 /// What a node keeps for queries without an ancestor.
-#[derive(Default)]
 pub(crate) struct Gatherer {
     roster: Roster,
     indexes: Indexes,
     sessions: Sessions,
     guards: Sessions,
+}
+
+impl Gatherer {
+    pub(crate) fn new(memory: quorate_admission::Memory) -> Gatherer {
+        let (roster, sessions, guards) = Default::default();
+        Gatherer { roster, indexes: Indexes::new(memory), sessions, guards }
+    }
 }
 
 /// Drops what has not been used for long, or takes too much memory.

@@ -106,7 +106,8 @@ impl Connections {
     pub fn new(most: usize, workers: usize, memory: Memory) -> Arc<Connections> {
         let small_calls_bytes = memory.part_of(SMALL_CALLS_BYTES);
         Arc::new(Connections {
-            most,
+            // Each has a reserve.
+            most: most.min(memory.cut_if_small(super::MAX_CONNECTIONS as usize)),
             small_calls_bytes,
             open: Mutex::new(Open { next: 0, by_age: FxHashMap::default(), counts: vec![0; workers] }),
             held: AtomicIsize::new(0),

@@ -23,6 +23,14 @@ fn a_flood_of_idle_connections_displaces_only_itself() {
     assert!(is_open(&all, &flood[99]));
 }
 
+/// Bug 3083.
+#[test]
+fn the_reserves_of_a_small_nodes_connections_take_half_its_memory_at_most() {
+    let all = Connections::new(8192, 1, Memory { mib: 512 });
+    let _flood: Vec<_> = (0..3000).map(|_| connect(&all)).collect();
+    assert_eq!(all.open.lock().by_age.len() * RESERVED_BYTES, 256 << 20);
+}
+
 /// Bug 870.
 #[test]
 fn a_first_commit_keeps_its_connection_open_until_it_is_answered() {
