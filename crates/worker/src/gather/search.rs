@@ -121,7 +121,7 @@ impl Search {
     /// every write leaves a state with every snapshot, and thousands of searches may be waiting to run.
     pub fn run(&self, is_over: &dyn Fn() -> bool) -> Result<(Found, Session), Ending> {
         let begin = || Session::begin(&self.shared.store, &self.query, self.shards.clone());
-        let session = &self.frozen.as_deref().cloned().unwrap_or_else(begin);
+        let session = &self.frozen.as_ref().map_or_else(begin, |it| it.serving(&self.query));
         let signal = || if is_over() { Signal::Abandon } else { Signal::Proceed };
         let (meter, collector) = (&Meter::new(u64::MAX, &signal), Collector::new(&self.query, self.room));
         let (store, searched, found) = (&*self.shared.store, Default::default(), Default::default());

@@ -66,6 +66,11 @@ impl Session {
         }
     }
 
+    /// The same snapshot, for a batch of another query.
+    pub fn serving(&self, query: &GlobalQuery) -> Session {
+        Session { query: query.identity(), ..self.clone() }
+    }
+
     /// The session once its batch has been found. The one `before` has left a session with this number.
     pub fn carrying(&self, carried: Carried, rewound: Vec<GroupId>, before: Option<u64>) -> Session {
         Session { carried: Arc::new(carried), rewound: Arc::new(rewound), before, ..self.clone() }

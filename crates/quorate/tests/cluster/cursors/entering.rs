@@ -156,3 +156,22 @@ async fn a_query_that_stays_at_its_transactions_snapshot_names_no_later_time() {
     let order = |time: Option<prost_types::Timestamp>| time.map(|it| (it.seconds, it.nanos));
     assert!(again.entity_results.len() == 1 && order(again.read_time) < order(later), "{again:?}");
 }
+
+/// Bug 5210.
+#[tokio::test]
+async fn all_batches_of_a_read_only_transactions_second_query_stay_at_its_snapshot() {
+    let folder = TempDir::new().unwrap();
+    let server = Server::start(folder.path(), &[]);
+    let client = Client::of("mail", &server.address);
+    let put = |id| upsert(&format!("K/{id}"), &[("body", filler(900_000))]);
+    for id in 1..=10 {
+        insist(async || client.commit(None, vec![put(id)]).await).await;
+    }
+    let within = Some(read_only(&client, None).await);
+    let ask = async |query| client.query(within.clone(), query).await;
+    ask(pb::Query { limit: Some(1), ..all_of("K") }).await.unwrap();
+    let query = pb::Query { filter: None, ..build::query("K/1", "K", vec![], &["-__key__"]) };
+    let first = ask(query.clone()).await.unwrap();
+    insist(async || client.commit(None, vec![put(1)]).await).await;
+    assert_eq!(finish(&query, first, ask).await.map(|it| it.len()), Ok(10));
+}
