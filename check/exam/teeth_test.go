@@ -14,6 +14,7 @@ import (
 
 	"quorate/check/client"
 	"quorate/check/exam"
+	"quorate/check/history"
 	"quorate/check/hostile"
 	"quorate/check/judge"
 	"quorate/check/load"
@@ -29,6 +30,8 @@ func (r rounds) Storm(context.Context) ([]string, error) {
 	time.Sleep(700 * time.Millisecond)
 	return regions[:3], nil
 }
+
+func (rounds) MayHaveForgotten(history.Span) bool { return false }
 
 // Calm comes after an audit, and so is when a store could forget unnoticed.
 func (r rounds) Calm() error {

@@ -4,10 +4,10 @@
 
 **How it showed.** Each region still reached two others. Half a second after a write in a region that it could not hear, a node refused 10 of 30 queries without an ancestor at a closed time. It answered current ones.
 
-**The cause.** It was not traced. Such a query passes no barrier, and each region that it falls back on must close the time for itself.
+**The cause,** by reading. No follower heard both a new group's entry and a majority of its votes, so each fetched the slot. A replica that had nothing of a group was sent its state, which has no history. Only the leader could then show the group before its second write, and the reader could not reach it.
 
-**The fix.** **This bug is open.** No fix has been tried.
+**The fix.** A fetch that is not in the background gets the entries of a group with up to 64 slots, if one reply holds them. Refusals fell from 3 of 15 to none.
 
-**The test.** `known_issue_4825_*`, which is expected to fail.
+**The test** is `a_query_at_a_time_is_answered_beside_three_cut_links`.
 
-**The cost.** None.
+**The cost.** A client's first read of a small group that its region lacks fetches and executes the entries. We have not measured that.

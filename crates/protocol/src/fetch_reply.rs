@@ -14,11 +14,14 @@ use crate::{
 const LONG_REPLY_BYTES: usize = 8 << 20;
 /// A reply has at most this many entries of one group.
 const MAX_ENTRIES: usize = 1024;
+/// A group with no more slots than this may be only a round trip old.
+const YOUNG: Slot = Slot(64);
 
 pub(crate) fn answer_fetch<D: Disk>(
     disk: &D,
     items: Vec<FetchItem>,
     withheld: &[GroupId],
+    background: bool,
     max_bytes: usize,
 ) -> Result<Vec<(GroupId, Fetched)>, D::Error> {
     let mut bytes = 0;
@@ -26,7 +29,11 @@ pub(crate) fn answer_fetch<D: Disk>(
     let answer = |item: FetchItem| {
         let is_withheld = withheld.contains(&item.group);
         let has_room = bytes < REPLY_BYTES.min(max_bytes);
-        let fetched = if has_room { fetch_one(disk, &item, is_withheld, max_bytes)? } else { Fetched::Later };
+        let fetched = if has_room {
+            fetch_one(disk, &item, is_withheld, background, max_bytes)?
+        } else {
+            Fetched::Later
+        };
         bytes += fetched.size();
         Ok((item.group, fetched))
     };
@@ -42,6 +49,7 @@ fn fetch_one<D: Disk>(
     disk: &D,
     item: &FetchItem,
     is_withheld: bool,
+    background: bool,
     max_bytes: usize,
 ) -> Result<Fetched, D::Error> {
     let Stored { acceptor, head, provenance, .. } = load(disk, item.group)?;
@@ -87,6 +95,14 @@ fn fetch_one<D: Disk>(
         && let Some(entries) = entries()?
     {
         return Ok(entries);
+    }
+    // A replica that cannot hear a new group's leader fetches all its slots. A state would leave it no earlier ones to read.
+    if item.after == Slot(0)
+        && applied <= YOUNG
+        && !background
+        && let Some(all @ Fetched::Entries { is_partial: false, .. }) = entries()?
+    {
+        return Ok(all);
     }
     let is_withheld = is_withheld || is_doubtful.get() && item.need != Need::LastResort;
     let has_copy = takes_entries && item.after > Slot(0) && item.need != Need::LastResort;
@@ -228,7 +244,7 @@ mod tests {
     fn fetch(source: &Source, need: Need) -> Fetched {
         let item =
             FetchItem { group: GroupId([0; 16]), after: Slot(2), page: None, need, basis: Basis::Nothing };
-        let Ok(fetched) = fetch_one(source, &item, false, usize::MAX);
+        let Ok(fetched) = fetch_one(source, &item, false, true, usize::MAX);
         fetched
     }
 

@@ -510,7 +510,7 @@ impl Job {
                     peer,
                     has_compared,
                     needs,
-                    fetched: answer_fetch(disk, items, &withheld, max_bytes)?,
+                    fetched: answer_fetch(disk, items, &withheld, background, max_bytes)?,
                     background,
                 }
             }

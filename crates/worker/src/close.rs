@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use quorate_protocol::{Answer, Footprint, Freshness, GroupId, Host, Lag, Partition, ReadStamp, Shard};
+use quorate_protocol::{Answer, Footprint, Freshness, GroupId, Host, Partition, ReadStamp, Shard};
 
 use crate::{AttemptError, Driver, Worker};
 
@@ -118,11 +118,10 @@ impl Worker {
         if !was_read.load(Relaxed) {
             was_read.store(true, Relaxed);
         }
-        self.driver(options.partition_of(group)).look(|host, _| {
-            let catches_up = freshness.is_some_and(|it| it != Freshness::Provisional);
-            let is_level = catches_up || !host.still_lags(group, &Footprint::Everything, &mut Lag::Loading);
-            let asked = if let Some(Freshness::Closed(time)) = freshness { time } else { 0 };
-            if is_level { host.closed_until(shard).max(asked) } else { 0 }
+        self.driver(options.partition_of(group)).look(|host, _| match freshness {
+            None | Some(Freshness::Provisional) => host.applied_until(group),
+            Some(Freshness::Closed(time)) => host.closed_until(shard).max(time),
+            Some(_) => host.closed_until(shard),
         })
     }
 }

@@ -17,7 +17,9 @@ pub fn is_spoiled(message: &Message) -> bool {
             GroupMessage::Accept { entry, .. }
             | GroupMessage::Vote { entry: Some(entry), .. }
             | GroupMessage::Entry(Vote { entry, .. }) => !is_sealed(entry),
-            GroupMessage::Promise { votes, .. } => !votes.iter().flat_map(|vote| &vote.entry).all(is_sealed),
+            GroupMessage::Promise { votes, .. } | GroupMessage::PromiseNoting { votes, .. } => {
+                !votes.iter().flat_map(|vote| &vote.entry).all(is_sealed)
+            }
             _ => false,
         },
         Message::Shard(_, ShardMessage::Listing { items: Items::Inventory(groups), .. }) => {
@@ -88,6 +90,13 @@ mod tests {
                     forecast: None,
                     awaited: Default::default(),
                     entry: Some(entry.clone()),
+                },
+                GroupMessage::PromiseNoting {
+                    ballot,
+                    released: slot,
+                    head: Default::default(),
+                    votes: votes.clone(),
+                    notes: Default::default(),
                 },
                 GroupMessage::Promise { ballot, released: slot, head: Default::default(), votes },
                 GroupMessage::Entry(vote.clone()),

@@ -138,7 +138,12 @@ pub fn time_within(
         Consistency::Snapshot if !router.closes_times() => period.from,
         _ => {
             let age = age.saturating_add(began.elapsed().as_micros() as u64 + SETTLED_AFTER_MICROS);
-            period.from.max(now.saturating_sub(age))
+            let settled = now.saturating_sub(age);
+            // A commit in another of its groups may still get a lower version than a recent one.
+            if router.closes_times() && period.is_empty() && period.from > settled {
+                return None;
+            }
+            period.from.max(settled)
         }
     })
 }

@@ -6,7 +6,9 @@
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use quorate_entity::Period;
+use quorate_entity::global::GlobalQuery;
+use quorate_entity::{Heed, Period, Reply};
+use quorate_txn::spanning::Checked;
 use quorate_worker::boot_clock;
 
 use super::Router;
@@ -24,6 +26,8 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const TRUSTED_AFTER: Duration = Duration::from_secs(600);
 /// For a shard's first floor this will do, as will the whole life of a younger cluster.
 const FIRST_TRUSTED_AFTER: Duration = Duration::from_secs(30);
+/// So often a query is tried, if its time cannot be closed.
+const MAX_ATTEMPTS: usize = 4;
 
 /// What a read of several groups does after its first round.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -83,6 +87,25 @@ impl Router {
                 .wall
                 .confirmed()
                 .is_some_and(|now| version <= now.max(self.worker().lowest_floor()) + MAX_AHEAD_MICROS)
+    }
+
+    /// Answers a query that has met a version [too far ahead](Cut::TooFarAhead), as a read-only transaction would.
+    pub(super) async fn gather_until_unchanged(
+        &self,
+        query: GlobalQuery,
+        deadline: Instant,
+    ) -> Result<(Reply, Period), Error> {
+        for _ in 0..MAX_ATTEMPTS {
+            let (answer, watch) = self.gather_watched(query.clone(), None, deadline).await?;
+            let checked = self.check_watch(&watch, Heed::Wait, None, deadline).await;
+            self.drop_sessions(&watch.parts);
+            if let Checked::Holds { .. } = checked? {
+                return Ok(answer);
+            }
+        }
+        let why = "the query's results keep changing, and wrong clocks have left a group with a version in the future. \
+                   A query with a read_time or an ancestor is not held up by that";
+        Err(Error::Unavailable { why: why.into(), sent: false })
     }
 
     /// The cut for a read whose states share this period.

@@ -162,9 +162,12 @@ impl Router {
     ) -> Result<(Reply, Period), Error> {
         let mut gather = self.collect(query.clone(), lag, watch.as_deref(), deadline).await?;
         if let Some(period) = gather.period.filter(|_| watch.is_none() && query.time().is_none())
-            && let Cut::At(time) = self.cut_for(period, deadline).await?
+            && let cut @ (Cut::At(_) | Cut::TooFarAhead) = self.cut_for(period, deadline).await?
         {
             drop(gather);
+            let Cut::At(time) = cut else {
+                return Box::pin(self.gather_until_unchanged(query, deadline)).await;
+            };
             gather =
                 Box::pin(self.collect(query.at(time), lag, None, deadline)).await.map_err(Error::of_a_cut)?;
         }

@@ -277,11 +277,16 @@ impl Learner {
     /// The last slot after `applied` whose entry could change the answer to a read of `footprint`, or could
     /// drop `region` from the lease regions.
     pub fn last_relevant(&self, applied: Slot, region: RegionId, footprint: &Footprint) -> Slot {
+        self.last_but_for(applied, |entry| {
+            entry.lease_regions.is_none_or(|lease_regions| lease_regions.contains(region))
+                && !entry.txns.iter().any(|txn| txn.writes.overlaps(footprint))
+        })
+    }
+
+    /// The last slot after `applied` whose entry may be other than these.
+    pub fn last_but_for(&self, applied: Slot, can_skip: impl Fn(&Entry) -> bool) -> Slot {
         let is_harmless = |tally: &Tally| match &tally.entry {
-            Some(entry) => {
-                entry.lease_regions.is_none_or(|lease_regions| lease_regions.contains(region))
-                    && !entry.txns.iter().any(|txn| txn.writes.overlaps(footprint))
-            }
+            Some(entry) => can_skip(entry),
             None => Rule::SkipNeedsEveryEntry.is_off(),
         };
         let floor = if Rule::NeverSkipHearsay.is_off() { applied } else { applied.max(self.unseen_until) };

@@ -300,6 +300,11 @@ impl Group {
         self.learner.last_relevant(self.applied(), region, footprint)
     }
 
+    /// Whether all the slots that it has heard of, and not applied, are known to have no entry below that time.
+    pub fn has_all_below(&self, time: u64) -> bool {
+        self.learner.last_but_for(self.applied(), |entry| !entry.is_below(time)) <= self.applied()
+    }
+
     /// The size of the entries that it holds while it waits for earlier slots to be fetched.
     pub fn bytes_held_behind_gap(&self) -> usize {
         if self.learner.has_missed_next() { self.learner.unreleased_bytes() } else { 0 }

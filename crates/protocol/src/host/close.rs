@@ -3,7 +3,7 @@
 use super::Host;
 use crate::context::Env;
 use crate::replica::Replica;
-use crate::{Instant, Shard};
+use crate::{Footprint, GroupId, Instant, Lag, Shard};
 
 impl Host {
     /// Does what is due to close `time`, and returns whether it is closed, or `None` if it cannot be at this replica.
@@ -56,6 +56,20 @@ impl Host {
     /// The highest time that [`Host::close`] has found closed, since the replica came into good standing.
     pub fn closed_until(&self, shard: Shard) -> u64 {
         self.replicas.get(shard).map_or(0, |replica| replica.closed_until())
+    }
+
+    /// Whether [`Host::close`] lacks no more than a census for that time.
+    pub fn is_closed_to_fence(&self, shard: Shard, time: u64) -> bool {
+        self.replicas.get(shard).is_some_and(|replica| replica.closed_to_fence_until() >= time)
+    }
+
+    /// The [closed time](Host::closed_until), if the group's copy on this disk has every entry below it, and otherwise 0.
+    pub fn applied_until(&self, id: GroupId) -> u64 {
+        let (closed, mut lag) = (self.closed_until(id.shard(self.env.settings.shards)), Lag::Loading);
+        let has_all = !self.still_lags(id, &Footprint::Everything, &mut lag)
+            || (matches!(lag, Lag::Until(_))
+                && self.groups.busy(id).is_some_and(|it| it.has_all_below(closed)));
+        if has_all { closed } else { 0 }
     }
 
     /// The entries that this replica proposes give only higher versions than this. It never falls.

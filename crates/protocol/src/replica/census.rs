@@ -137,6 +137,10 @@ impl Replica {
         if env.now.since(self.counting.wanted.1) > WANTED_FOR {
             return self.counting.wanted.0 = 0;
         }
+        if self.marks.len() > MOST_OPEN / 2 {
+            // Clients wait for this, even if an operator has turned catch-up off (bug 5131).
+            self.least_window = self.least_window.max(env.settings.demand_window).max(1);
+        }
         if taking.goals.is_none()
             && self.close_to_fence(env, taking.time, taking.since)
             && self.marks.len() <= MOST_OPEN

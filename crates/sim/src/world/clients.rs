@@ -164,7 +164,13 @@ impl World {
         let Request { node, group, ask } = pending.request;
         let slot = self.disk(node).applied(group);
         let if_alone = match ask {
-            Ask::Glance(_) => IfAlone::Tell,
+            Ask::Glance(_) => {
+                let time = self.process(node).host.applied_until(group);
+                if time > 0 {
+                    self.oracle.closed(group, Closed { node, time, last: slot });
+                }
+                IfAlone::Tell
+            }
             Ask::Read(_, Freshness::Closed(time)) => {
                 self.oracle.closed(group, Closed { node, time, last: slot });
                 IfAlone::Wait

@@ -21,6 +21,8 @@ use crate::{Driver, Worker};
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 /// Each wait for other regions ends after this time, so that another region can be asked.
 const MAX_WAIT: Duration = Duration::from_millis(1500);
+/// A census takes up to three round trips, and would take another region no fewer.
+const MAX_WAIT_FOR_CENSUS: Duration = Duration::from_millis(4200);
 /// A slot that is not applied by then may have lost its proposer, so its group is read, which finishes it.
 const READ_AFTER: Duration = Duration::from_millis(400);
 /// That read gets only this long. A minority may be without a chosen entry for seconds, and the query needs time to ask a third region.
@@ -110,7 +112,7 @@ impl Worker {
     pub(super) async fn close_all(&self, held: &BTreeMap<Partition, Held>, time: u64) -> Declining<()> {
         let closing = self.on_partitions(held.clone(), move |_, driver, held| async move {
             let shards = Vec::from_iter(held.shards.into_keys());
-            unless_any(driver.close(&shards, time, LOOK_EVERY, may_wait()).await)
+            unless_any(close(&driver, &shards, time).await)
         });
         closing.await.map(drop)
     }
@@ -132,7 +134,7 @@ impl Worker {
                 held.shards.into_keys().filter(|&it| driver.look(|host, _| is_in_doubt(host, it))),
             );
             match now {
-                Some(now) => unless_any(driver.close(&shards, now, LOOK_EVERY, may_wait()).await),
+                Some(now) => unless_any(close(&driver, &shards, now).await),
                 None => unless_any(shards),
             }
         });
@@ -303,6 +305,17 @@ impl Worker {
         });
         unless_any(answers.buffer_unordered(GROUPS_AT_ONCE).collect::<Vec<_>>().await.into_iter().flatten())
     }
+}
+
+/// Returns the shards in which that time could not be closed.
+async fn close(driver: &Driver, shards: &[Shard], time: u64) -> Vec<Shard> {
+    let (may_wait, end) = (may_wait(), Instant::now() + MAX_WAIT_FOR_CENSUS);
+    let awaits_census = |host: &Host| {
+        Instant::now() < end
+            && host.cut_off_from().is_none()
+            && shards.iter().all(|&it| host.is_closed_to_fence(it, time))
+    };
+    driver.close(shards, time, LOOK_EVERY, |host| may_wait(host) || awaits_census(host)).await
 }
 
 /// Says for how long a wait for other regions that begins now may go on.

@@ -98,3 +98,41 @@ async fn reads_under_a_wrong_date_move_no_later_version() {
     let time = SystemTime::try_from(written.mutation_results[0].update_time.unwrap()).unwrap();
     assert!(time < SystemTime::now() + Duration::from_secs(120));
 }
+
+/// Bug 4603. A query may be refused while its results keep changing.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_query_shows_whole_transactions_beside_a_version_in_the_future() {
+    use super::cuts::{EVENTUAL, beside_transactions, counts};
+    let (rig, clock) = a_year_ahead().await;
+    insist(async || rig.client(UsEast).commit(None, vec![set("Pair", 9, 0)]).await).await;
+    restart(&rig, &clock, "+0").await;
+    let client = rig.client(UsEast);
+    let query = async || {
+        let found = client.query(Some(EVENTUAL), crate::open::all_of("Pair")).await?.entity_results;
+        assert_eq!(counts(found.iter().rev().skip(1).flat_map(|it| &it.entity)).len(), 1, "it shows a part");
+        Ok(found.len())
+    };
+    let querying = async {
+        let began = std::time::Instant::now();
+        while began.elapsed() < Duration::from_secs(5) {
+            _ = query().await;
+        }
+    };
+    beside_transactions(&rig, querying).await;
+    assert_eq!(insist(query).await, 9);
+}
+
+/// Bug 5004. A large commit to the first group could still get a lower version than the second has.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_single_nodes_reply_in_a_transaction_names_no_time_that_is_not_closed() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let server = crate::serve::Server::start(folder.path(), &[]);
+    let (client, mut raw) =
+        (crate::client::Client::new(&server.address), crate::open::connect(&server.address));
+    insist(async || client.commit(None, vec![set("A", 2, 1)]).await).await;
+    let transaction = insist(async || client.begin_with(Default::default()).await).await;
+    let within = pb::read_options::ConsistencyType::Transaction(transaction);
+    let keys = Vec::from([1, 2].map(|group| crate::client::key(&[("A", group)])));
+    let request = pb::LookupRequest { keys, ..super::lookup(Some(within)) };
+    assert_eq!(insist(async || raw.lookup(request.clone()).await).await.into_inner().read_time, None);
+}

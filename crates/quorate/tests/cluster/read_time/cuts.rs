@@ -238,3 +238,86 @@ async fn known_issue_3068_earlier_states_outlast_a_rolling_restart() {
     let earlier = sum(&rig.client(UsEast), ConsistencyType::ReadTime(time.unwrap()), "A", [1]).await;
     assert_eq!(earlier.expect("known issue 3068: it is refused"), 1);
 }
+
+/// Bug 4825. Only the leader hears a majority of the votes, and the reader cannot reach it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_query_at_a_time_is_answered_beside_three_cut_links() {
+    let rig = Rig::start_with(|options| options.shards = Some(16)).await;
+    for (a, b) in [(UsEast, UsCentral), (UsEast, UsWest), (Region::EuWest, Region::EuEast)] {
+        rig.inject(Fault::Cut { a, b, one_way: false }).await;
+    }
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    let (writer, reader) = (rig.client(UsEast), rig.client(UsCentral));
+    let write =
+        async |group, count| insist(async || writer.commit(None, vec![set("A", group, count)]).await).await;
+    // One in five of the groups that are written one at a time is confirmed before anybody has fetched it.
+    let mut time = 0;
+    for group in 1..=20 {
+        time = write(group, 1).await.mutation_results[0].version.max(time);
+    }
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let at = Some(ConsistencyType::ReadTime(quorate_entity::timestamp(time as u64)));
+    let query = async || insist(async || reader.query(at.clone(), all_of("A")).await).await.entity_results;
+    let first = query().await;
+    for group in 1..=20 {
+        write(group, 2).await;
+        assert_eq!(query().await, first);
+    }
+}
+
+/// Bug 5132.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_query_waits_for_a_census_over_slow_links() {
+    let rig = three_regions(|_| {}).await;
+    let client = rig.client(UsEast);
+    insist(async || client.query(None, all_of("A")).await).await;
+    rig.inject(Fault::Dark { region: UsWest }).await;
+    rig.inject(Fault::Slow { region: UsCentral, ms: 450 }).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    insist(async || client.query(None, all_of("A")).await).await;
+}
+
+/// Bug 4941.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_snapshot_replys_time_is_recent_beside_a_write_in_flight() {
+    let rig = three_regions(|_| {}).await;
+    let (client, mut raw) = (rig.client(UsEast), connect(&rig.node(UsEast).endpoint));
+    let write = async || client.commit(None, vec![set("A", 1, 1)]).await;
+    let version = insist(write).await.mutation_results[0].version;
+    let later = quorate_entity::timestamp(version as u64 + 1);
+    let mut is_later = async || {
+        let request = pb::LookupRequest { keys: vec![key(&[("A", 1)])], ..lookup(Some(EVENTUAL)) };
+        let time = insist(async || raw.lookup(request.clone()).await).await.into_inner().read_time.unwrap();
+        (time.seconds, time.nanos) >= (later.seconds, later.nanos)
+    };
+    eventually("its time has passed its version", &mut is_later).await;
+    isolate(&rig).await;
+    _ = tokio::time::timeout(Duration::from_millis(300), write()).await;
+    assert!(is_later().await, "its time has gone back to its version");
+}
+
+/// Bug 5131.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stale_replica_catches_up_for_a_census() {
+    let rig = three_regions(|it| {
+        it.shards = Some(1);
+        it.settings.push("catch_up_window=0".into());
+    })
+    .await;
+    let client = rig.client(UsEast);
+    rig.inject(Fault::Kill { node: rig.name(UsWest) }).await;
+    for first in [1, 501, 1001] {
+        let writes = || (first..first + 500).map(|group| set("A", group, 1)).collect();
+        insist(async || {
+            join_all(Vec::into_iter(writes()).map(|it| client.commit(None, vec![it])))
+                .await
+                .into_iter()
+                .try_for_each(|it| it.map(drop))
+        })
+        .await;
+    }
+    rig.inject(Fault::Start { node: rig.name(UsWest) }).await;
+    rig.inject(Fault::Kill { node: rig.name(UsCentral) }).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    insist(async || client.query(None, all_of("B")).await).await;
+}

@@ -1,17 +1,12 @@
 //! The known issues that closed times leave.
 
-use std::time::{Duration, SystemTime};
-
 use pb::read_options::ConsistencyType;
-use quorate_lab::Fault;
-use quorate_lab::Region::{EuEast, EuWest, UsCentral, UsEast, UsWest};
-use tokio::time::sleep;
+use quorate_lab::Region::{UsCentral, UsEast};
 
 use super::clocks::{a_year_ahead, restart};
-use super::cuts::{EVENTUAL, beside_transactions, counts, isolate, with_clocks_apart};
+use super::cuts::{EVENTUAL, isolate, with_clocks_apart};
 use crate::client::{pb, put_noise};
-use crate::open::{all_of, ever, insist, three_regions};
-use crate::rig::Rig;
+use crate::open::{ever, insist, three_regions};
 use crate::spanning::{set, sum};
 
 #[tokio::test]
@@ -51,18 +46,21 @@ async fn known_issue_4602_a_later_commit_has_a_higher_version_in_an_unrelated_gr
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "known issue 4603:")]
-async fn known_issue_4603_a_query_shows_whole_transactions_beside_a_version_in_the_future() {
+async fn known_issue_4603_a_write_is_above_a_commit_in_the_future_that_has_read_its_group() {
     let (rig, clock) = a_year_ahead().await;
-    insist(async || rig.client(UsEast).commit(None, vec![set("Pair", 9, 0)]).await).await;
+    insist(async || rig.client(UsEast).commit(None, vec![set("Ahead", 1, 0)]).await).await;
     restart(&rig, &clock, "+0").await;
-    let (client, mut is_split) = (rig.client(UsEast), false);
-    let shows_a_part = async |_| {
-        let found = insist(async || client.query(Some(EVENTUAL), all_of("Pair")).await).await.entity_results;
-        counts(found.iter().rev().skip(1).flat_map(|it| &it.entity)).len() > 1
-    };
-    beside_transactions(&rig, async { is_split = ever(shows_a_part).await }).await;
+    let client = rig.client(UsEast);
+    let reader = insist(async || {
+        let transaction = client.begin_with(Default::default()).await?;
+        sum(&client, ConsistencyType::Transaction(transaction.clone()), "A", [1]).await?;
+        client.commit(Some(transaction), vec![set("Ahead", 1, 1)]).await
+    })
+    .await;
+    let later = insist(async || client.commit(None, vec![set("A", 1, 1)]).await).await;
     drop(rig);
-    assert!(!is_split, "known issue 4603: it shows a part");
+    let is_above = later.mutation_results[0].version > reader.mutation_results[0].version;
+    assert!(is_above, "known issue 4603: it is below");
 }
 
 #[tokio::test]
@@ -77,28 +75,4 @@ async fn known_issue_4604_a_lone_node_answers_a_snapshot_read_of_groups_that_wer
         sum(&client, EVENTUAL, "A", [1, 2]).await.is_err()
     });
     assert!(!is_refused.await, "known issue 4604: it is refused");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 4825:")]
-async fn known_issue_4825_a_query_at_a_time_is_answered_beside_three_cut_links() {
-    let rig = Rig::start_with(|options| options.shards = Some(16)).await;
-    for (a, b) in [(UsEast, UsCentral), (UsEast, UsWest), (EuWest, EuEast)] {
-        rig.inject(Fault::Cut { a, b, one_way: false }).await;
-    }
-    sleep(Duration::from_secs(4)).await;
-    let (writer, reader) = (rig.client(UsEast), rig.client(UsCentral));
-    let is_refused = ever(async |group| {
-        let write = async || insist(async || writer.commit(None, vec![set("A", group, 1)]).await).await;
-        write().await;
-        sleep(Duration::from_secs(2)).await;
-        let at = Some(ConsistencyType::ReadTime(SystemTime::now().into()));
-        let first = reader.query(at.clone(), all_of("A")).await;
-        write().await;
-        sleep(Duration::from_millis(500)).await;
-        first.and(reader.query(at, all_of("A")).await).is_err()
-    })
-    .await;
-    drop(rig);
-    assert!(!is_refused, "known issue 4825: it is refused");
 }
