@@ -1,6 +1,6 @@
 # The older scripts on version 13
 
-*The scripts of earlier faults were run against `6656141e`. None showed a lost write or a wrong answer. The known issues 46 and 261 are still there, and the failures of 256 on full cores are not explained.*
+*The scripts of earlier faults were run against `6656141e`, which is `feaa8403` with the change that became `62a8b039`. None showed a lost write or a wrong answer. The known issues 46 and 261 are still there, and the failures of 256 on full cores are not explained.*
 
 Each script sets up one fault with real nodes, and says whether it shows. Up to ten ran at once on five cores of a busy machine.
 Of 166 scripts, 153 passed at their first run. They are the 164 older ones, 415 and 1200. Not run was 320, which takes 20 GiB.
