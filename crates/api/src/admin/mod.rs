@@ -102,20 +102,28 @@ async fn answer(node: &Arc<Node>, question: Question) -> Bytes {
         Question::Remains { group, is_saved } => encode(lost::remains(node, group, is_saved).await),
         Question::GiveUp { group } => encode(lost::empty(node, group).await),
         Question::Survey { first, last } => {
+            let reader = verify::Reader::default();
             let survey = async {
                 // What is still stale after that is reported as behind.
                 let _ = timeout(MAX_CATCH_UP_TIME, node.use_stale_groups(node.shard_of(first))).await;
                 let missing = symptoms::groups(node, Host::missing_groups).await;
-                from_store(node, first, move |store| verify::survey(store, first, last, &missing)).await
+                let reader = reader.clone();
+                from_store(node, first, move |store| {
+                    reader.run(|| verify::survey(store, first, last, &missing))
+                })
+                .await
             };
-            encode(while_disk_works(node, survey).await)
+            encode(reader.watch(verify::QUESTION_TIMEOUT, while_disk_works(node, survey)).await)
         }
         Question::Watch { mut groups, length } => {
             let any = groups.first().copied().unwrap_or_default();
-            let missing = symptoms::groups(node, Host::missing_groups).await;
-            groups.retain(|group| !missing.contains(group));
-            let watch = from_store(node, any, move |store| verify::watch(store, &groups, length));
-            encode(while_disk_works(node, watch).await)
+            let reader = verify::Reader::default();
+            let watch = async {
+                let (missing, reader) = (symptoms::groups(node, Host::missing_groups).await, reader.clone());
+                groups.retain(|group| !missing.contains(group));
+                from_store(node, any, move |store| reader.run(|| verify::watch(store, &groups, length))).await
+            };
+            encode(reader.watch(verify::QUESTION_TIMEOUT, while_disk_works(node, watch)).await)
         }
     }
 }

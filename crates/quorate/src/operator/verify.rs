@@ -52,7 +52,7 @@ pub fn run(args: &Args) -> Result<()> {
 fn compare(client: &Client, parallel: u16) -> Result<Verdict> {
     let shards = u32::from(client.get::<ClusterStatus>("/admin/status")?.shards);
     let (next, progress) = (AtomicU32::new(0), ProgressBar::new(shards.into()));
-    let hung = Mutex::new(BTreeSet::<String>::new());
+    let (run, hung) = (rand::random::<u64>(), Mutex::new(BTreeSet::<String>::new()));
     let hung = || hung.lock().expect("nothing panics under this lock");
     let work = || -> Result<Verdict> {
         let mut verdict = Verdict::default();
@@ -62,8 +62,8 @@ fn compare(client: &Client, parallel: u16) -> Result<Verdict> {
             let mut next = Some("0".to_owned());
             while let Some(from) = next {
                 let without = Vec::from_iter(hung().iter().cloned()).join(",");
-                let mut part: Verdict =
-                    client.post(&format!("/admin/verify/{shard}?from={from}&without={without}"), &())?;
+                let mut part: Verdict = client
+                    .post(&format!("/admin/verify/{shard}?from={from}&without={without}&run={run}"), &())?;
                 hung().extend(part.hung.drain(..));
                 next = part.next.take();
                 verdict.merge(part);

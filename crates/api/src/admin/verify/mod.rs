@@ -4,6 +4,7 @@
 //! The rest are watched for longer and longer, until their replicas have been seen at common slots.
 
 mod evidence;
+mod patience;
 mod replica;
 
 use std::collections::BTreeMap;
@@ -21,12 +22,16 @@ use serde::{Deserialize, Serialize};
 
 use super::{Question, Refusal, ask, bad_request, name_of, parse_group};
 use evidence::{Conclusion, Evidence};
+pub use patience::Reader;
 use replica::{Sighting, Survey};
 pub use replica::{survey, watch};
 
-/// The time that a replica has for one question. It is long because one group may hold gigabytes, but ends before
-/// the operator's connection would be closed as stalled.
-const QUESTION_TIMEOUT: Duration = Duration::from_secs(100);
+/// How long a request waits, which ends before the operator's connection would be closed as stalled. A replica gives a
+/// question up after as long without progress.
+pub const QUESTION_TIMEOUT: Duration = Duration::from_secs(100);
+/// Replicas do that since this version, and so can be left to read for much longer.
+const READS_ARE_WATCHED_SINCE: u32 = 13;
+const WATCHED_TIMEOUT: Duration = Duration::from_secs(3600);
 const WATCHES_MS: [u64; 7] = [0, 0, 400, 1000, 1000, 2000, 3000];
 /// Longer watches are for the few busy groups. Many open ones mean that a replica is far behind.
 const MAX_WATCHED: usize = 64;
@@ -63,6 +68,8 @@ pub struct Part {
     /// The names of nodes that are not to be asked, with commas between them.
     #[serde(default)]
     without: String,
+    /// A random number of the command's. With it, a part may take several requests, and names itself as the next meanwhile.
+    run: Option<u64>,
 }
 
 /// A group that is different, or that could not be compared.
@@ -101,6 +108,10 @@ pub async fn shard(
     Path(shard): Path<u16>,
     Query(part): Query<Part>,
 ) -> Result<Json<Verdict>, Refusal> {
+    compare_part(node, shard, part, QUESTION_TIMEOUT).await.map(Json)
+}
+
+async fn compare_part(node: Arc<Node>, shard: u16, part: Part, wait: Duration) -> Result<Verdict, Refusal> {
     let shards = node.config().cluster.shards;
     if shard >= shards {
         return Err(bad_request(format!("this cluster has only {shards} shards")));
@@ -109,21 +120,16 @@ pub async fn shard(
     let is_left_out =
         |region: &RegionId| part.without.split(',').any(|it| it == name_of(&node, holders[region.index()]));
     let replicas = holders.quorum().regions().filter(|region| !is_left_out(region)).collect();
-    let mut inquiry =
-        Inquiry { node, holders, replicas, time_limit: QUESTION_TIMEOUT, verdict: Verdict::default() };
+    let is_watched = part.run.is_some() && node.membership().versions().cluster >= READS_ARE_WATCHED_SINCE;
+    let time_limit = if is_watched { WATCHED_TIMEOUT } else { wait };
+    let inquiry = Inquiry { node, holders, replicas, time_limit, verdict: Verdict::default() };
     let from = part.from.as_deref().map(parse_group).transpose()?;
     let (first, last) = Shard(shard).bounds(shards);
-    let mut first = from.map_or(first, |from| from.clamp(first, last));
-    loop {
-        let through = inquiry.compare_some(first, last).await;
-        if through >= last {
-            return Ok(Json(inquiry.verdict));
-        }
-        first = GroupId((u128::from_be_bytes(through.0) + 1).to_be_bytes());
-        if from.is_some() {
-            return Ok(Json(Verdict { next: Some(first.to_string()), ..inquiry.verdict }));
-        }
-    }
+    let first = from.map_or(first, |from| from.clamp(first, last));
+    let comparison = inquiry.compare(first, last, from.is_some());
+    let Some(run) = part.run else { return Ok(comparison.await) };
+    let verdict = patience::across_requests((run, first), wait, comparison).await;
+    Ok(verdict.unwrap_or_else(|| Verdict { next: Some(first.to_string()), ..Verdict::default() }))
 }
 
 struct Inquiry {
@@ -137,6 +143,19 @@ struct Inquiry {
 }
 
 impl Inquiry {
+    async fn compare(mut self, mut first: GroupId, last: GroupId, is_one_part: bool) -> Verdict {
+        loop {
+            let through = self.compare_some(first, last).await;
+            if through >= last {
+                return self.verdict;
+            }
+            first = GroupId((u128::from_be_bytes(through.0) + 1).to_be_bytes());
+            if is_one_part {
+                return Verdict { next: Some(first.to_string()), ..self.verdict };
+            }
+        }
+    }
+
     /// Compares the groups from `first` on. Returns how far it got.
     async fn compare_some(&mut self, first: GroupId, last: GroupId) -> GroupId {
         let surveys = self.ask_all::<Survey>(&Question::Survey { first, last }).await;
@@ -197,7 +216,7 @@ impl Inquiry {
                 Err(why) => {
                     self.replicas = self.replicas.without(region);
                     self.verdict.absent.insert(self.name(region), why);
-                    self.verdict.hung.extend((took > time_limit / 2).then_some(self.name(region)));
+                    self.verdict.hung.extend((took > QUESTION_TIMEOUT / 2).then_some(self.name(region)));
                 }
             }
         }
@@ -257,10 +276,9 @@ mod tests {
 
     use super::*;
 
-    /// Both the group and the time limit are scaled down, so that reading the one takes longer than the other.
+    /// Bug 3857. Both the group and the time limit are scaled down, so that reading the one takes longer than the other.
     #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "known issue 3857:")]
-    async fn known_issue_3857_a_replica_that_is_still_reading_a_large_group_is_not_left_out() {
+    async fn a_replica_that_is_still_reading_a_large_group_is_not_left_out() {
         let node = Node::start(Config::standalone(None, None), &Waiting::default()).await.unwrap();
         node.await_welcome().await.unwrap();
         _ = crate::admin::routes(&node);
@@ -279,12 +297,16 @@ mod tests {
         let (group, entry) =
             (upsert(1).group, Entry { txns: [commit.into_txn()].into(), ..Entry::default() });
         node.store().apply(group, &[entry], Head { applied: Slot(1), ..Head::default() }).unwrap();
-        let is_compared = async |time_limit| {
-            let holders = node.map().holders(node.shard_of(group));
-            let (replicas, verdict) = (holders.quorum().regions().collect(), Verdict::default());
-            let mut inquiry = Inquiry { node: node.clone(), holders, replicas, time_limit, verdict };
-            inquiry.compare_some(group, group).await;
-            inquiry.verdict.same == 1 && inquiry.verdict.absent.is_empty()
+        let is_compared = async |wait| {
+            let (mut total, mut from) = (Verdict::default(), Some(group.to_string()));
+            while from.is_some() {
+                let part = Part { from, without: String::new(), run: Some(7) };
+                let mut verdict =
+                    compare_part(node.clone(), node.shard_of(group).0, part, wait).await.unwrap();
+                from = verdict.next.take();
+                total.merge(verdict);
+            }
+            total.same == 1 && total.absent.is_empty()
         };
         assert!(is_compared(QUESTION_TIMEOUT).await);
         // A timer that fires late lets an answer through.
@@ -293,6 +315,6 @@ mod tests {
             is_always_compared = is_always_compared && is_compared(Duration::from_millis(1)).await;
         }
         node.stop(|| false).await;
-        assert!(is_always_compared, "known issue 3857: a replica that was making progress is left out");
+        assert!(is_always_compared, "a replica that was making progress is left out");
     }
 }
