@@ -111,7 +111,7 @@ pub async fn keep(
 /// Gives the order at the chosen node. Returns the regions that have confirmed it in time.
 pub async fn overrule(node: &Arc<Node>, group: GroupId) -> Answer<Vec<String>> {
     let view = from_store(node, group, move |store| store.view(group, Reach::Disk).map(drop)).await;
-    view.map_err(|why| format!("{why}. Nothing was changed. Choose another region"))?;
+    view.map_err(|why| format!("{why}. No copy was chosen. Choose another region"))?;
     let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
     let number =
         node.overrule(group, time).await.ok_or("it is not in good standing for that group's shard")?;

@@ -23,7 +23,7 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<()> {
     let config = super::load_as_owner(&args.config)?;
     quorate_node::prepare_move(&config, args.cancel).map_err(|error| {
-        anyhow!("{error}.\nThe folder has not been changed. The node must be stopped first.")
+        anyhow!("{error}.\nDo not copy the folder until this has succeeded. The node must be stopped first.")
     })?;
     if args.cancel {
         say!("{} may start here again. Delete any copy of its folder.", config.name)?;
