@@ -13,3 +13,6 @@ The list of tokens is doubted and excused with the replicas, as after a farewell
 
 **The cost.** With the option, a reboot now takes a recovery, or 5 s beside dark regions. A second crash just between that start's first sync and its counter's leaves the node needing peers or an operator.
 With the chart's defaults, a pod whose machine fails beside dark regions waits for them, and every batch of votes saves a sync.
+
+**A second look found no fix.** A restore onto a new, named volume, or into a new folder, is already noticed. What is left is a rollback in place, after which the node and all its peers in reach have the very bytes that a power cut before the write would have left.
+The counter's `ctime` would show a file that was overwritten, as the test does it, but no snapshot, and a `chown` at each mount, as in Kubernetes, would void the counter. Never letting it vouch removes the option.

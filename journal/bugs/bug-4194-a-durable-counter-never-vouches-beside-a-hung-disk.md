@@ -11,3 +11,6 @@
 **The test** is `a_durable_counter_vouches_beside_a_dark_region_and_a_hung_disk`. `known_issue_4194_a_rebooted_node_is_not_held_up_by_a_stuck_bulk_lane_beside_a_dark_region` shows what remains, and is expected to fail.
 
 **The cost.** A very slow peer now also leaves the verdict to the counter, once its claim has been heard.
+
+**A second look left the rest as it is,** by reading alone. The transport closes a link whose bulk connection is silent for 10 s, and dials again, so only a path that keeps dropping the new ones holds a node up. The simulator's stuck lane does not model that.
+Letting the counter vouch after a late page would let a restored counter pass on merely narrow links, which widens bug 3086. Sending a repeated page on the stream would put inventories ahead of votes just when links are full.

@@ -87,10 +87,7 @@ pub async fn salvage(
 ) -> Result<Json<Vec<LostShard>>, Refusal> {
     if let Some(Extension(pass)) = caller {
         let doubtful = pool_revocations(&pass).await;
-        // A revocation is final only once a majority of every shard has it, so any shard that is left still has it.
-        let damage = node.membership().damage().await;
-        let is_any_left = damage.lost.len() + damage.waiting.len() < node.map().shards().count();
-        if !(keep_tokens || doubtful.is_empty() || damage.lost.is_empty() || is_any_left) {
+        if !keep_tokens && !doubtful.is_empty() && may_have_lost_revocations(&node).await {
             let why = format!(
                 "only the lost disks may have known that one of these tokens was revoked, and it would work again: {}. Revoke \
                  those that must not, and then add --keep-tokens. Nothing was salvaged.",
@@ -100,6 +97,12 @@ pub async fn salvage(
         }
     }
     node.membership().salvage(&shards).await.map(Json).map_err(refusal)
+}
+
+/// A revocation is final only once a majority of every shard has it, so any shard that is left still has it.
+pub async fn may_have_lost_revocations(node: &Node) -> bool {
+    let damage = node.membership().damage().await;
+    !damage.lost.is_empty() && damage.lost.len() + damage.waiting.len() >= node.map().shards().count()
 }
 
 #[derive(Deserialize)]

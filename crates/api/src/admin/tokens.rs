@@ -2,11 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 
+use axum::extract::State;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use http::StatusCode;
+use quorate_node::Node;
 use serde::{Deserialize, Serialize};
 
 use super::{Refusal, bad_request};
@@ -75,7 +78,7 @@ impl From<io::Error> for Unchanged {
     }
 }
 
-pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
+pub fn routes() -> Router<Arc<Node>> {
     Router::new().route("/admin/tokens", get(list).post(create)).route(REVOKE, post(revoke))
 }
 
@@ -104,10 +107,21 @@ async fn list(caller: Caller) -> Result<impl IntoResponse, Refusal> {
     Ok(([(SILENT_NODES, unconfirmed.join(", "))], Json(book.tokens().map(list).collect::<Vec<_>>())))
 }
 
-async fn create(caller: Caller, Json(NewToken { name, grant }): Json<NewToken>) -> Reply<ChangedToken> {
+async fn create(
+    State(node): State<Arc<Node>>,
+    caller: Caller,
+    Json(NewToken { name, grant }): Json<NewToken>,
+) -> Reply<ChangedToken> {
     let pass = required(caller)?;
     if grant.projects.iter().flatten().chain([&name]).map(|word| word.len() + 1).sum::<usize>() > MAX_BYTES {
         return Err(bad_request("a token's name and projects may take 1,024 bytes together"));
+    }
+    // The maker may have been revoked, and the operator who salvages must see a list that no longer grows.
+    let has_shard = node.map().shards().any(|shard| node.map().holders(shard).contains(&node.id()));
+    let is_one_left = has_shard && node.membership().readiness().await.is_ok();
+    if !is_one_left && super::cluster::may_have_lost_revocations(&node).await {
+        let why = "every shard is lost, and so may a revocation be. No token can be made until `quorate cluster salvage`";
+        return Err((StatusCode::SERVICE_UNAVAILABLE, why.into()));
     }
     // A new token outlives its maker, so the lease is not enough: a majority is asked now.
     if !pass.keeper.compare().await {

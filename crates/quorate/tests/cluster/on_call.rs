@@ -71,7 +71,7 @@ async fn status_needs_only_one_replica_that_hears_a_majority() {
     eventually("status passes it", async || rig.try_command("status --via us-east").status.success()).await;
 }
 
-fn fill_disk(pid: u32) {
+pub fn fill_disk(pid: u32) {
     use rustix::process::{Pid, Resource, Rlimit, prlimit};
     let node = Pid::from_raw(pid as i32).unwrap();
     prlimit(Some(node), Resource::Fsize, Rlimit { current: Some(0), maximum: None }).unwrap();

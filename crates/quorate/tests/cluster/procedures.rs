@@ -136,6 +136,18 @@ impl Keeping {
         fs::remove_dir_all(old).unwrap();
     }
 
+    /// Returns a token whose revocation only the three lost disks had.
+    async fn lose_a_revocation(&mut self) -> String {
+        let leaked = self.token().await;
+        self.insist("verify").await;
+        to_nodes(&self.rig, &EUROPE, KILL).await;
+        self.revoke(leaked.clone()).await;
+        to_nodes(&self.rig, &AMERICA, |node| Fault::Wipe { node }).await;
+        to_nodes(&self.rig, &Region::ALL, START).await;
+        self.await_loss().await;
+        leaked
+    }
+
     async fn await_loss(&self) {
         let is_lost =
             async || self.insist("cluster salvage --via eu-east").await.contains("Lost: shards 0-7");
@@ -164,6 +176,50 @@ async fn a_reboot_a_new_disk_a_move_and_a_new_machine_keep_everything() {
     it.insist(&format!("cluster replace eu-east-1 --with {heir}")).await;
     it.check().await;
     it.insist("verify").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_full_disk_a_damaged_store_and_an_unmarked_copy_keep_everything() {
+    let mut it = Keeping::start(|_| {}).await;
+    crate::on_call::fill_disk(it.rig.node(EuEast).pid.unwrap());
+    it.insist("put User/full name=full --via us-east").await;
+    to_nodes(&it.rig, &[EuEast], KILL).await;
+    to_nodes(&it.rig, &[EuEast], START).await;
+    to_nodes(&it.rig, &[UsCentral], KILL).await;
+    fs::write(it.rig.node(UsCentral).data.join("state/DAMAGED"), "a bad bit").unwrap();
+    to_nodes(&it.rig, &[UsCentral], START).await;
+    it.insist("verify").await;
+
+    to_nodes(&it.rig, &[UsWest], |node| Fault::PowerOff { node }).await;
+    it.copy_folder(UsWest);
+    // Bug 5090. It is too late for a mark, which the command learns only by opening the store.
+    let node = it.rig.node(UsWest);
+    let current = || fs::read(node.data.join("state/CURRENT")).unwrap();
+    let before = current();
+    let refusal =
+        std::process::Command::new(BINARY).args(["prepare-move", "--config"]).arg(&node.config).output();
+    let said = String::from_utf8(refusal.unwrap().stderr).unwrap();
+    assert!(said.contains("is a copy") && (current() == before || !said.contains("changed")), "{said}");
+    to_nodes(&it.rig, &[UsWest], START).await;
+    it.insist("verify").await;
+    it.check().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_machine_that_is_rebuilt_and_returns_keeps_everything() {
+    let mut it = Keeping::start(|options| options.settings.push("rebuild_after_s=8".into())).await;
+    let second = it.rig.demo.add_node(EuEast).await.unwrap().name;
+    it.insist(&format!("cluster add {second}")).await;
+    to_nodes(&it.rig, &[EuEast], KILL).await;
+    eventually("it is absent", async || {
+        let members = serde_json::from_str(&it.insist("cluster list --json").await).unwrap();
+        share(&members, "eu-east-1").0 == Role::Absent
+    })
+    .await;
+    it.insist("verify").await;
+    to_nodes(&it.rig, &[EuEast], START).await;
+    it.insist("cluster add eu-east-1").await;
+    it.check().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -204,20 +260,25 @@ async fn restoring_three_damaged_stores_keeps_everything() {
     it.check().await;
 }
 
-/// Bug 3104.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 4970:")]
+async fn known_issue_4970_a_revoked_token_reads_nothing_until_the_salvage() {
+    let mut it = Keeping::start(|_| {}).await;
+    let leaked = it.lose_a_revocation().await;
+    let read = format!("get User/{} --snapshot --via eu-east --token {leaked}", it.ids.first().unwrap());
+    let reads = crate::open::ever(async |_| it.rig.try_command(&read).status.success()).await;
+    drop(it);
+    assert!(!reads, "known issue 4970: it reads");
+}
+
+/// Bugs 3104 and 4970.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_salvage_of_three_lost_disks_brings_no_revoked_token_back() {
     let mut it = Keeping::start(|_| {}).await;
-    let leaked = it.token().await;
-    it.insist("verify").await;
-    to_nodes(&it.rig, &EUROPE, KILL).await;
-    it.revoke(leaked.clone()).await;
-    to_nodes(&it.rig, &AMERICA, |node| Fault::Wipe { node }).await;
-    to_nodes(&it.rig, &Region::ALL, START).await;
-    it.await_loss().await;
-
+    let leaked = it.lose_a_revocation().await;
     let id = quorate_api::Hash::of(leaked.as_bytes()).id();
     assert!(it.refusal(SALVAGE, "--keep-tokens").await.contains(&id));
+    it.refusal("token create heir --access read --all-projects --via eu-east", "No token can be made").await;
     it.insist(&format!("token revoke {id} --via eu-east")).await;
     it.insist(&format!("{SALVAGE} --keep-tokens")).await;
     it.check().await;

@@ -1,0 +1,18 @@
+# Bug 4970: a token whose revocation is lost works before the salvage
+
+**This bug is open in part.** It takes three lost disks in every shard, which is outside assumption B.
+
+**Who found it.** An independent test of the fix of [bug 3104](bug-3104-a-salvage-brings-a-revoked-token-back.md).
+
+**How it showed.** Only three disks had a revocation, and all three were emptied. With no salvage, the token made snapshot reads at a survivor, and made a new admin token. The operator revoked the token that the refusal had listed, and the new one outlived the salvage.
+
+**The cause.** Answers from all five regions confirm a list of tokens, however many of their disks are lost.
+
+**The fix.** No token is made while every shard is lost. So the list that the operator sees no longer grows.
+
+**What is left.** Until it is revoked again, the token makes snapshot reads, and an admin's can order the salvage. No disk that is left tells it from the operator's own, which must work for that.
+Refusing all tokens' snapshot reads in this state was not tried.
+
+**The tests.** `a_salvage_of_three_lost_disks_brings_no_revoked_token_back`. `known_issue_4970_a_revoked_token_reads_nothing_until_the_salvage` is expected to fail.
+
+**The cost.** A node that is not ready, or has no shard, asks all others before it makes a token.
