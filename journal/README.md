@@ -31,6 +31,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 
 ## The protocol
 
+- [A census closes a shard](protocol/a-census-closes-a-shard.md). How a campaign learns that a vote below a closed time was never chosen.
 - [A large group that is behind](protocol/a-large-group-that-is-behind.md). Promises that blocked links, and a bound on what a lagging replica holds.
 - [A penalty that never ended](protocol/a-penalty-that-never-ended.md). A healthy reader that never got its lease back.
 - [A stand-in keeps nothing](protocol/a-stand-in-keeps-nothing.md). A write counts for its client's region, whichever region serves it.
@@ -199,6 +200,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A load generator that can be believed](testing/a-load-generator-that-can-be-believed.md). Pacing, checking every answer, and how it misled us.
 - [A quick loop](testing/a-quick-loop.md). Why the tests run under nextest, and why some keep their data in memory.
 - [A review by applications](testing/a-review-by-applications.md). Other libraries' suites found no fault. Random orders of reads, and writers in the background, did.
+- [An independent record of closed times](testing/an-independent-record-of-closed-times.md)
 - [An independent record of the first fixes](testing/an-independent-record-of-the-first-fixes.md)
 - [An independent record of version 12](testing/an-independent-record-of-version-12.md)
 - [An operator's review: the guides from a fresh clone, and inputs that nobody had tuned to](testing/an-operators-review.md). Damaged files gave no wrong answer. The worst of the nine bugs came from doing two things in a row, such as a backup after a rollback.
@@ -231,6 +233,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Testing the first fixes of version 13](testing/the-first-fixes-of-version-13.md). What independent tests found in each batch of fixes, and the runs that failed.
 - [The last check of version 12](testing/the-last-check-of-version-12.md). Every run of the independent review from `bea1be27` to `52453a03`, and what it found. The last code did not pass.
 - [The new node on virtual machines](testing/the-new-node-on-virtual-machines.md). Why workers and the vote log saved no CPU there, and why catching up is slow.
+- [The older scripts on version 13](testing/the-older-scripts-on-version-13.md). The scripts of earlier faults were run against `6656141e`, which is `feaa8403` with the change that became `62a8b039`. None showed a lost write or a wrong answer. The known issues 46 and 261 are still there, and the failures of 256 on full cores are not explained.
 - [The review of folding and floors](testing/the-review-of-folding-and-floors.md). What an independent review of the changes since `5d7bdb52` found, and every run that it made.
 - [The review of the fixes at the edges](testing/the-review-of-the-fixes-at-the-edges.md). An independent review tried to break the fixes for the known bugs of `c64d4c4`, and read the tests that they had changed.
 - [The review of the fixes](testing/the-review-of-the-fixes.md). What independent reviews found in the fixes for the outside audit, and in their tests.

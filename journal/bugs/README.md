@@ -707,5 +707,25 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 4882: a burst of reads makes a gateway refuse small commits](bug-4882-a-burst-of-reads-makes-a-gateway-refuse-small-commits.md)
 - [Bug 4900: Node's generated client loses a transaction's batch](bug-4900-nodes-generated-client-loses-a-transactions-batch.md)
 - [Bug 4901: one odd entity with a NaN fails every export](bug-4901-one-odd-entity-with-a-nan-fails-every-export.md)
+- [Bug 4902: a job that pages in transactions is always aborted](bug-4902-a-job-that-pages-in-transactions-is-always-aborted.md)
 - [Bug 4903: an undated folder still repeats UIDs after a large COPY](bug-4903-an-undated-folder-still-repeats-uids-after-a-large-copy.md)
 - [Bug 4920: A floor raised by one bars nobody](bug-4920-a-floor-raised-by-one-bars-nobody.md)
+- [Bug 4940: a snapshot reply names a time that gains a write](bug-4940-a-snapshot-reply-names-a-time-that-gains-a-write.md)
+- [Bug 4941: a write in flight makes a snapshot replys time old](bug-4941-a-write-in-flight-makes-a-snapshot-replys-time-old.md)
+- [Bug 4970: a token whose revocation is lost works before the salvage](bug-4970-a-lost-revocation-counts-before-the-salvage.md)
+- [Bug 4971: a failed resume deletes an export's bookmark](bug-4971-a-failed-resume-deletes-the-bookmark.md)
+- [Bug 4972: an export lacks the messages that are on their way](bug-4972-an-export-lacks-the-messages-that-are-on-their-way.md)
+- [Bug 4973: `backup start` overwrites others' files](bug-4973-backup-start-overwrites-others-files.md)
+- [Bug 5000: a repeated query names a time at which it was untrue](bug-5000-a-repeated-query-names-a-time-at-which-it-was-untrue.md)
+- [Bug 5001: ndb's query that goes on in a transaction mixes two states](bug-5001-ndbs-query-that-goes-on-in-a-transaction-mixes-two-states.md)
+- [Bug 5002: a query without an ancestor that goes on in a transaction mixes two states](bug-5002-a-query-without-an-ancestor-that-goes-on-in-a-transaction-mixes-two-states.md)
+- [Bug 5003: a transaction's query from a cursor skips an entity](bug-5003-a-transactions-query-from-a-cursor-skips-an-entity.md)
+- [Bug 5004: a single node names a time that is not closed](bug-5004-a-single-node-names-a-time-that-is-not-closed.md)
+- [Bug 5005: a reversed cursor goes forwards in a query for one key](bug-5005-a-reversed-cursor-goes-forwards-in-a-query-for-one-key.md)
+- [Bug 5090: a refusal says wrongly that nothing was changed](bug-5090-a-refusal-says-wrongly-that-nothing-was-changed.md)
+- [Bug 5110: four more loops drop their errors](bug-5110-four-more-loops-drop-their-errors.md)
+- [Bug 5130: a flipped bit in a promise is taken](bug-5130-a-flipped-bit-in-a-promise-is-taken.md)
+- [Bug 5131: a stale region stops queries beside two dark ones](bug-5131-a-stale-region-stops-queries-beside-two-dark-ones.md)
+- [Bug 5132: a census refuses queries beside slow or cut links](bug-5132-a-census-refuses-queries-beside-slow-or-cut-links.md)
+- [Bug 5200: an error shows the password in a backup's address](bug-5200-an-error-shows-the-password-in-a-backups-address.md)
+- [Bug 5210: a read-only transaction's second query is aborted](bug-5210-a-read-only-transactions-second-query-is-aborted.md)
