@@ -230,6 +230,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Suspicions about the store](testing/suspicions-about-the-store.md). The verdict on each suspicion about bad blocks and the store, and attempts to break six fixes.
 - [Suspicions about waiting and memory](testing/suspicions-about-waiting-and-memory.md). What became of the suspicions that reviews of the protocol and the workers left.
 - [Tests that were loosened, and tests that fail on a busy machine](testing/tests-that-were-loosened.md). What became of each test that was loosened after a failure, and why some fail on a busy machine.
+- [Testing the census, and the third fixes of version 13](testing/the-census-and-the-third-fixes.md). What independent tests found, what they did not reach, and the runs that failed.
 - [Testing the first fixes of version 13](testing/the-first-fixes-of-version-13.md). What independent tests found in each batch of fixes, and the runs that failed.
 - [The last check of version 12](testing/the-last-check-of-version-12.md). Every run of the independent review from `bea1be27` to `52453a03`, and what it found. The last code did not pass.
 - [The new node on virtual machines](testing/the-new-node-on-virtual-machines.md). Why workers and the vote log saved no CPU there, and why catching up is slow.

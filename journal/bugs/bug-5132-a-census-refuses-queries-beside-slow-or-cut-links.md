@@ -14,6 +14,4 @@
 
 **The tests** are `a_query_waits_for_a_census_over_slow_links` and, for what remains, `known_issue_5132_the_only_region_that_reaches_a_majority_closes_a_time`.
 
-The first test also passes without the fix, so it still needs slower links.
-
 **The cost.** Such a refusal takes 4.2 s.

@@ -312,7 +312,8 @@ impl Class {
             // A longer wait would make the router try another region as well.
             Class::LargeCommit => large_commit(millis(700)),
             Class::LargeOutcome => Rules { quota: share_of_disk, ..at_once(UNLIMITED) },
-            Class::Reply => at_once(bytes(mib(128))),
+            // One project must be able to hold the 32 MiB that an aggregation may gather.
+            Class::Reply => at_once(bytes(mib(128).max(64 * MIB))),
             Class::HeavyRead => Rules { quota: share_of_cores(750_000), ..open },
             Class::Prepare => background(4, 500_000),
             // Many of these wait for the disk.

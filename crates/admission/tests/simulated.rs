@@ -708,3 +708,10 @@ fn known_issue_3083_what_the_background_threads_may_take_fits_in_a_small_nodes_m
         .sum();
     assert!(held < 256, "known issue 3083: one project's threads may take {held} MiB");
 }
+
+/// Bug 5212.
+#[test]
+fn a_small_node_has_room_for_all_that_one_aggregation_may_gather() {
+    let mut rig = Rig::new(Settings { memory: Memory { mib: 512 }, ..Settings::default() });
+    assert!(rig.fill(Request::new(Class::Reply, GREEDY).holding(MIB)).len() > 32);
+}

@@ -155,6 +155,11 @@ impl Store {
         load::load(&self.parts, group, reach)
     }
 
+    /// Makes one step of a search for entries to which no history leads.
+    pub fn search_log(&self, search: &crate::LogSearch) -> crate::Finds {
+        self.parts.log.search(search)
+    }
+
     /// The group's entries that are still logged, from `last` downwards.
     pub fn logged(&self, group: GroupId, last: Slot) -> Result<impl Iterator<Item = (Slot, Entry)>> {
         Ok(self.parts.history(group, load::state(&self.parts, group, Reach::Disk)?).entries(last))

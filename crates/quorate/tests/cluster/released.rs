@@ -102,7 +102,7 @@ fn root_of(key: &pb::Key) -> pb::Key {
 }
 
 /// The nodes keep their peer addresses, as they do in a real upgrade. So tests on one machine take turns.
-async fn take_turn(version: u32) -> UnixDatagram {
+pub async fn take_turn(version: u32) -> UnixDatagram {
     loop {
         match UnixDatagram::bind_addr(
             &SocketAddr::from_abstract_name(format!("quorate-fixture-{version}")).unwrap(),
@@ -166,8 +166,14 @@ async fn assert_whole(rig: &Rig, acknowledged: &[pb::EntityResult]) {
 }
 
 async fn start(version: u32) -> Rig {
+    start_without(version, &[]).await
+}
+
+/// Without its root token's files, the demo asks for no tokens.
+pub async fn start_without(version: u32, files: &[&str]) -> Rig {
     Rig::start_with(|options| {
         unpack(version, &options.dir);
+        files.iter().for_each(|it| std::fs::remove_file(options.dir.join(it)).unwrap());
         pass_for_originals(&options.dir);
         options.partitions = None;
         options.settings.push(format!("counter_dir={}", options.dir.join("counters").display()));

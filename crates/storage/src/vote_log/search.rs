@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 use super::VoteLog;
 use super::frame::{BLOCK, HEADER_BYTES, Header};
 use super::record::{Logged, Position};
-use crate::Store;
 
 /// One step reads about this much of the log.
 const STEP_BYTES: u64 = 32 << 20;
@@ -47,28 +46,26 @@ pub enum Standing {
     Chosen,
 }
 
-impl Store {
+impl VoteLog {
     /// Makes one step. What is damaged is only a miss.
-    pub fn search_log(&self, search: &LogSearch) -> Finds {
-        let (log, mut finds) = (&self.parts.log, Finds::default());
-        let (mut position, end, mut read) = (search.from, log.synced(), 0);
-        for segment in log.segments.reaching(position).iter().skip_while(|it| it.age() > search.age) {
+    pub fn search(&self, search: &LogSearch) -> Finds {
+        let mut finds = Finds::default();
+        let (mut position, end, mut read) = (search.from, self.synced(), 0);
+        for segment in self.segments.reaching(position).iter().skip_while(|it| it.age() > search.age) {
             position = position.max(segment.start);
             while position < segment.end.min(end) {
                 if read >= STEP_BYTES {
                     return Finds { next: Some(position), ..finds };
                 }
-                let records = log.records_of_frame(position).unwrap_or_default();
-                finds.take_from(&records, log.salt, position + HEADER_BYTES, search);
+                let records = self.records_of_frame(position).unwrap_or_default();
+                finds.take_from(&records, self.salt, position + HEADER_BYTES, search);
                 let length = (HEADER_BYTES + records.len() as u64).next_multiple_of(BLOCK);
                 (position, read) = (position + length, read + length);
             }
         }
         finds
     }
-}
 
-impl VoteLog {
     fn records_of_frame(&self, position: u64) -> Option<Vec<u8>> {
         let header = self.segments.read_exactly(position, HEADER_BYTES)?;
         let header = Header::decode(&header, self.salt, Position(position))?;

@@ -10,13 +10,16 @@ use tokio::time::{sleep, timeout};
 use crate::client::{key, pb, upsert};
 use crate::open::{all_of, insist, three_regions};
 use crate::recovery::to_nodes;
+use crate::released;
+use crate::rig::Rig;
 
-/// Only the leader has voted for some commits, and it is away during a query. It comes back as these regions go.
+const REGIONS: [Region; 5] = [UsEast, UsCentral, UsWest, Region::EuWest, Region::EuEast];
+
+/// Only the leader has voted for some commits, and it is away during a query. It is the first of the `regions`, and comes back as some are `leaving`.
 /// Returns how many of the commits apply although the query has missed them.
-async fn late_commits(leaving: &[Region]) -> usize {
+async fn late_commits(rig: Rig, regions: &[Region], leaving: &[Region]) -> usize {
     // Five seconds after a cancellation, and three more before a read counts, as `docs/guarantees.md` says.
     const MARGIN: Duration = Duration::from_secs(8);
-    let rig = three_regions(|_| {}).await;
     let (leader, reader) = (rig.client(UsEast), rig.client(UsWest));
     let (late, users) = ("Late", 1..=32);
     let put =
@@ -33,8 +36,8 @@ async fn late_commits(leaving: &[Region]) -> usize {
     rig.inject(Fault::Dark { region: UsEast }).await;
     _ = timeout(Duration::from_secs(1), join_all(users.clone().map(|user| put(user, late)))).await;
     // What the links hold up is lost with their ends.
-    to_nodes(&rig, &[UsEast, UsCentral, UsWest], |node| Fault::Kill { node }).await;
-    to_nodes(&rig, &[UsCentral, UsWest], |node| Fault::Start { node }).await;
+    to_nodes(&rig, regions, |node| Fault::Kill { node }).await;
+    to_nodes(&rig, &regions[1..], |node| Fault::Start { node }).await;
     sleep(MARGIN).await;
     let before = count().await;
     to_nodes(&rig, leaving, |node| Fault::Kill { node }).await;
@@ -47,10 +50,27 @@ async fn late_commits(leaving: &[Region]) -> usize {
 /// Bug 3092.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_failed_commit_that_a_query_without_an_ancestor_has_missed_never_applies() {
-    assert_eq!(late_commits(&[]).await, 0, "failed commits applied after a query had missed them");
+    assert_eq!(
+        late_commits(three_regions(|_| {}).await, &REGIONS[..3], &[]).await,
+        0,
+        "failed commits applied after a query had missed them"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_commit_that_a_query_has_missed_never_applies_after_a_second_outage() {
-    assert_eq!(late_commits(&[UsCentral]).await, 0, "failed commits applied after a query had missed them");
+    assert_eq!(
+        late_commits(three_regions(|_| {}).await, &REGIONS[..3], &[UsCentral]).await,
+        0,
+        "failed commits applied after a query had missed them"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 3092:")]
+async fn known_issue_3092_a_commit_that_a_query_has_missed_never_applies_before_the_upgrade() {
+    let _turn = released::take_turn(12).await;
+    let late =
+        late_commits(released::start_without(12, &["root.token", "root.hash"]).await, &REGIONS, &[]).await;
+    assert_eq!(late, 0, "known issue 3092: failed commits applied after a query had missed them");
 }

@@ -268,12 +268,14 @@ async fn a_query_at_a_time_is_answered_beside_three_cut_links() {
 /// Bug 5132.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_query_waits_for_a_census_over_slow_links() {
-    let rig = three_regions(|_| {}).await;
+    let rig = Rig::start().await;
     let client = rig.client(UsEast);
     insist(async || client.query(None, all_of("A")).await).await;
-    rig.inject(Fault::Dark { region: UsWest }).await;
-    rig.inject(Fault::Slow { region: UsCentral, ms: 450 }).await;
-    tokio::time::sleep(Duration::from_secs(3)).await;
+    rig.inject(Fault::Dark { region: Region::EuEast }).await;
+    for region in [UsWest, Region::EuWest] {
+        rig.inject(Fault::Slow { region, ms: 600 }).await;
+    }
+    tokio::time::sleep(Duration::from_secs(8)).await;
     insist(async || client.query(None, all_of("A")).await).await;
 }
 

@@ -1,0 +1,45 @@
+# Testing the census, and the third fixes of version 13
+
+*What independent tests found, what they did not reach, and the runs that failed.*
+
+| Part | New bugs | Of those, caused by a fix |
+|---|---|---|
+| [A record of `d8a6ed7f`](an-independent-record-of-closed-times.md) | 4940, 4941 | |
+| Its tools for operators | 4970 to 4973, 5200 | 4971 |
+| Its clients | 5000 to 5005 | 5003 |
+| [The older scripts](the-older-scripts-on-version-13.md) | | |
+| The census | 5130 to 5132 | All |
+| The fixes of cursors, backups and memory | 5210 to 5212 | All |
+
+Five records with the census had 580 faults and 63,058 acknowledged commits. A stress of its own changed the majority 35 times, and campaigns dropped 124 votes. Nothing was lost, and no closed time gained a write.
+
+Clusters of the real `729cc945` with TLS, tokens and a backup on SeaweedFS were twice upgraded to `d8a6ed7f` under load, rolled back, upgraded again and made final. Nothing was lost. At `956e7f3b` that was repeated without load or a backup.
+
+## Fixes that have had little independent testing
+
+Those of 2551, 2700, 3071, 3116, 3857, 3859, 4231, 4603, 4825, 4941, 4970 to 4972, 5004, 5090, 5110 and 5130 to 5132 were at most read. The mail server's ledgers met no faults, and no sessions at once. That of 5212 has only its own test.
+
+## Leads
+
+- A record had 49 queries at a `read_time` that were told that no region has the state. Nine succeeded later. Perhaps each region had copied another group.
+- Commits without an id took over 12 s at a node that had just rebooted. Its start may not count towards their time.
+- `cluster replace` once retired a group's only sound copy, while the others had bad blocks that nobody had found.
+- `import` takes the last of two properties with one name.
+- After a rollback and a new upgrade, `backup wait` omitted a gap that `verify` listed.
+- A store's secret stays in the vote logs after `backup stop`, until they are trimmed.
+- An export's bookmark does not record `--no-wait` or `--group-by-group`.
+- With three regions and a cut link, `status` may say "Healthy".
+- By reading, Java's own cancellation over gRPC gets its equal commits refused for two minutes.
+
+## Runs that failed
+
+| Run | Why |
+|---|---|
+| `quorate-check`, seeds 94871803 and 777135728 of bug 3064, at `d8a6ed7f` on four busy cores | Refused commits, two needless `ABORTED`, and too little progress. Not traced. Neither had that bug's refusal |
+| `quorate-check`, seed 524301697, on three busy cores | Refused commits and one needless `ABORTED`, but no gap. Not traced |
+| `quorate-check` with the census, on four cores that tests shared | Delays, needless `ABORTED`, one rollback, and a record that could not be judged. Not traced |
+| `bench rejoin` on four cores | It fails more operations than `729cc945` did. See bug 3069 |
+| A test of compactions beside bad tables | It timed out once on a very busy machine. Not traced |
+| The mail server's test of a salvage | Since the fix of bug 3084, its set-up lost nothing |
+| The recorder's upgrade with the census | The recorder itself crashed at its start |
+| CI at `5b5b04c9` | The fuzzers did not compile |
