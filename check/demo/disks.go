@@ -124,7 +124,6 @@ func (s *Storms) trim() bool {
 		return false
 	}
 	away, began := pick(s.random, s.regions), time.Now()
-	s.loseHistory(away) // It will be sent states in place of entries.
 	s.inject("dark", away)
 	time.Sleep(time.Second + s.within(4*time.Second))
 	s.note("empty the logs of all but %s", away)

@@ -171,7 +171,6 @@ func (s *Storms) haunt(m *member, after time.Duration) {
 
 func (s *Storms) order(verb string, arguments ...string) {
 	s.Faults[verb]++
-	s.beginMoving()
 	s.note("cluster %s %v", verb, arguments)
 	err := s.cluster(append([]string{verb, "--no-wait", "--at-once", pick(s.random, []string{"32", "256"})}, arguments...)...)
 	if isUnheardOnlyByTheSilenced(err, s.members) {
@@ -179,6 +178,7 @@ func (s *Storms) order(verb string, arguments ...string) {
 	} else {
 		s.fail(err)
 	}
+	s.moving = true
 }
 
 var unheard = regexp.MustCompile(`is retired, but too many of its peers have not heard of that: ([^.]+)\. Give the order again`)

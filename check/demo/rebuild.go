@@ -29,14 +29,13 @@ func (s *Storms) rebuild(region string) {
 	silent := s.oneOfSeveralHolders(region)
 	paused := s.random.IntN(2) == 0
 	silent.busy.Store(true)
-	s.loseHistory(silent.Region)
 	s.inject(map[bool]string{true: "pause", false: "kill"}[paused], silent.Name)
 	for deadline := time.Now().Add(recoveryLimit); s.err() == nil && s.activeNodes()[silent.Name]; time.Sleep(200 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			s.fail(fmt.Errorf("BROKEN: a silent node's shards are rebuilt\n%s is still active after %s of silence", silent.Name, recoveryLimit))
 		}
 	}
-	s.beginMoving()
+	s.moving = true
 	back := map[bool]harm{true: s.resumeAfter, false: s.startAfter}[paused]
 	if s.random.IntN(2) == 0 {
 		s.episode(silent, s.lasting(), back)
@@ -110,8 +109,7 @@ func (s *Storms) noticeRebuilds() {
 		if s.err() == nil && !m.replaced && !m.drained && !active[m.Name] {
 			s.note("the cluster has taken the shards of %s away", m.Name)
 			s.Faults["automatic rebuild"]++
-			m.drained = true
-			s.beginMoving()
+			m.drained, s.moving = true, true
 			if s.random.IntN(2) == 0 {
 				s.addAgain(m)
 			}

@@ -46,8 +46,7 @@ type Storms struct {
 	// areSkewed means that any region's may be a little wrong.
 	areSkewed bool
 	// trims has the beginning and the end of each fault that has emptied logs.
-	trims  []period
-	losses losses
+	trims []period
 	// stampsInDoubt means that a clock has been set since timestamps were last checked.
 	stampsInDoubt bool
 	// tokens is nil unless the demo is a secure one.
@@ -168,9 +167,6 @@ func (s *Storms) keepBroken() {
 // Calm implements exam.Weather.
 func (s *Storms) Calm() error {
 	s.inject("heal")
-	if len(s.clockErrors) > 0 || s.areSkewed || s.stampsInDoubt {
-		s.losses.clockSet = history.Now()
-	}
 	s.correctClocks()
 	close(s.calmed)
 	s.episodes.Wait()
@@ -189,7 +185,6 @@ func (s *Storms) Calm() error {
 		return err
 	}
 	s.countMoves()
-	s.losses.end()
 	return errors.Join(s.reconcileTokens(), s.checkStamps())
 }
 
@@ -235,9 +230,6 @@ func (s *Storms) idle(match func(*member) bool) []*member {
 // episode runs beside the storm, with the node to itself.
 func (s *Storms) episode(m *member, lasts time.Duration, do harm) {
 	m.busy.Store(true)
-	if s.rebuilds && len(s.members) > len(s.regions) && slices.Contains(s.members, m) {
-		s.loseHistory(m.Region) // A neighbour may take its shards.
-	}
 	s.episodes.Go(func() {
 		do(m, lasts)
 		m.busy.Store(false)

@@ -69,7 +69,6 @@ func (s *Storms) VaryWorkers(partitions int) error {
 // start starts a node, and then changes its number of workers for the next start. That one may
 // be by the node itself, as after a full disk, or of a clone.
 func (s *Storms) start(m *member) {
-	s.loseHistory(m.Region)
 	s.inject("start", m.Name)
 	if s.partitions > 1 {
 		s.Effects.restarts.Add(1)

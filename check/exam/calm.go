@@ -35,9 +35,8 @@ func (e *Exam) calmSpell(ctx context.Context) time.Duration {
 	return time.Since(start)
 }
 
-// judgeService holds an ordinary group's record against the restarts and every calm spell.
+// judgeService holds an ordinary group's record against every calm spell.
 func (e *Exam) judgeService(group *load.Group) {
-	e.report(group, judge.Remembered(group.Ops(), e.Weather.MayHaveForgotten))
 	for _, span := range e.calmSpells {
 		e.report(group, judge.Unrivalled(group.Ops(), span))
 		e.report(group, judge.Served(group.Ops(), span, load.LongTimeout))

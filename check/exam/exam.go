@@ -32,8 +32,6 @@ type Weather interface {
 	Storm(ctx context.Context) (healthy []string, err error)
 	// Calm undoes every fault, and waits until every node is ready.
 	Calm() error
-	// MayHaveForgotten reports whether every region has had a restart or a move within that span.
-	MayHaveForgotten(history.Span) bool
 }
 
 // Finding is a violation, with the whole record of its group if it has one.
@@ -247,6 +245,3 @@ func (o Outside) Storm(ctx context.Context) ([]string, error) {
 
 // Calm has nothing to undo.
 func (Outside) Calm() error { return nil }
-
-// MayHaveForgotten cannot rule that out.
-func (Outside) MayHaveForgotten(history.Span) bool { return true }

@@ -14,7 +14,6 @@ import (
 
 	"quorate/check/client"
 	"quorate/check/exam"
-	"quorate/check/history"
 	"quorate/check/hostile"
 	"quorate/check/judge"
 	"quorate/check/load"
@@ -30,8 +29,6 @@ func (r rounds) Storm(context.Context) ([]string, error) {
 	time.Sleep(700 * time.Millisecond)
 	return regions[:3], nil
 }
-
-func (rounds) MayHaveForgotten(history.Span) bool { return false }
 
 // Calm comes after an audit, and so is when a store could forget unnoticed.
 func (r rounds) Calm() error {

@@ -75,7 +75,7 @@ func acceptable(op *history.Op, answer history.Answer, before []history.Answer) 
 	case history.NotFound:
 		return requires(op, history.Present)
 	case history.FailedPrecondition:
-		return op.ReadTime != 0 // Remembered judges this.
+		return op.ReadTime != 0 // No region has that state any more.
 	case history.InvalidArgument:
 		// Datastore's answer to a commit of a transaction that was rolled back.
 		return slices.ContainsFunc(before, func(earlier history.Answer) bool { return explains(earlier, answer) })

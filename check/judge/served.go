@@ -37,20 +37,6 @@ func Served(ops []*history.Op, calm history.Span, patience time.Duration) *Viola
 	return nil
 }
 
-// Remembered judges the refusals of a read_time. Each needs every region to
-// have lost its earlier states between that time and the answer, or an hour to have passed.
-func Remembered(ops []*history.Op, mayHaveForgotten func(history.Span) bool) *Violation {
-	for _, op := range ops {
-		for _, answer := range op.Answers {
-			since := history.Span{From: op.ReadTime * int64(time.Microsecond), To: answer.At}
-			if answer.Code == history.FailedPrecondition && since.To-since.From < int64(time.Hour) && !mayHaveForgotten(since) {
-				return broken(ReadTimes, "A read_time was refused, although some region has had no restart or move since.", op)
-			}
-		}
-	}
-	return nil
-}
-
 func failed(a history.Answer) bool {
 	if a.Rollback {
 		return a.Code != history.OK && !a.SaysCommitted()

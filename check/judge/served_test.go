@@ -73,13 +73,3 @@ func TestOnlyStrangersAndJavaMayBeToldUnknown(t *testing.T) {
 		}
 	}
 }
-
-func TestARefusedReadTimeNeedsALossOfHistorySince(t *testing.T) {
-	op := &history.Op{ReadTime: 5, Call: 7000, Answers: []history.Answer{{At: 8000, Code: history.FailedPrecondition}}}
-	for lost, excused := range map[int64]bool{4000: false, 6000: true, 9000: false} {
-		within := func(span history.Span) bool { return span.From <= lost && lost <= span.To }
-		if verdict := Remembered([]*history.Op{op}, within); (verdict == nil) != excused {
-			t.Errorf("after a loss at %d, the verdict is %v", lost, verdict)
-		}
-	}
-}

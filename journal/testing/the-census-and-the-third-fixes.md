@@ -43,3 +43,5 @@ Those of 2551, 2700, 3071, 3116, 3857, 3859, 4231, 4603, 4825, 4941, 4970 to 497
 | The mail server's test of a salvage | Since the fix of bug 3084, its set-up lost nothing |
 | The recorder's upgrade with the census | The recorder itself crashed at its start |
 | CI at `5b5b04c9` | The fuzzers did not compile |
+| Go's `TestNoUpdateIsLost`, beside all process tests | A large commit was refused for its share of the processor (`upload/quota`) |
+| `quorate-check` with three regions and slow links | Bug 5170 |
