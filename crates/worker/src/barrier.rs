@@ -34,6 +34,19 @@ impl Driver {
         self.await_shards(begun, every, may_wait, is_closed).await
     }
 
+    /// The same if nobody waits for it.
+    pub async fn close_idly(
+        &self,
+        shards: &[Shard],
+        time: u64,
+        every: Duration,
+        may_wait: impl Fn(&Host) -> bool,
+    ) -> Vec<Shard> {
+        let begun = Vec::from_iter(shards.iter().map(|&it| (it, crate::boot_clock())));
+        let is_closed = |shard, began| self.act(|host, now| host.close_idly(now, shard, time, began));
+        self.await_shards(begun, every, may_wait, is_closed).await
+    }
+
     /// The same for [one group](Host::close_to_fence) of a shard. It returns whether the time is closed.
     pub(crate) async fn close_to_fence(
         &self,

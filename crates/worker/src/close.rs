@@ -103,7 +103,7 @@ impl Worker {
                 let floor = driver.look(|host, _| behind.iter().map(|&it| host.floor(it)).min().unwrap_or(0));
                 let end = Instant::now() + MAX_IDLE_WAIT;
                 for (shards, time) in [(due, time), (behind, floor)] {
-                    driver.close(&shards, time, LOOK_IDLY_EVERY, |_| Instant::now() < end).await;
+                    driver.close_idly(&shards, time, LOOK_IDLY_EVERY, |_| Instant::now() < end).await;
                 }
             })
         };

@@ -21,6 +21,11 @@ impl Host {
         self.pursue_close(now, shard, |replica, env| replica.close_to_fence(env, time, began))
     }
 
+    /// A [close](Host::close) for which nobody waits.
+    pub fn close_idly(&mut self, now: Instant, shard: Shard, time: u64, began: Instant) -> Option<bool> {
+        self.pursue_close(now, shard, |replica, env| replica.close_idly(env, time, began))
+    }
+
     fn pursue_close(
         &mut self,
         now: Instant,

@@ -19,6 +19,8 @@ const APPLIED_WITHIN: Duration = Duration::from_millis(200);
 /// A replica that would have to leave more open takes no census until it has caught up.
 const MOST_OPEN: usize = 1024;
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// Regions that went dark before a close began are known to be silent after this long.
+const SILENT_BY: Duration = Duration::from_millis(1500);
 /// A census for which nobody has asked for this long is given up.
 const WANTED_FOR: Duration = Duration::from_secs(5);
 
@@ -52,6 +54,17 @@ struct Taking {
 impl Replica {
     /// Does what is due to close `time` in all groups, for somebody who has waited since `began`, and returns whether it is.
     pub fn close(&mut self, env: &mut Env, time: u64, began: Instant) -> bool {
+        self.try_to_close(env, time, began, true)
+    }
+
+    /// The same if nobody waits. A bare majority takes no census for that, since all shards' would fill a narrow link that
+    /// every write needs.
+    pub fn close_idly(&mut self, env: &mut Env, time: u64, began: Instant) -> bool {
+        let may_count = env.now.since(began) > SILENT_BY && !self.needs_all_that_it_hears(env);
+        self.try_to_close(env, time, began, may_count)
+    }
+
+    fn try_to_close(&mut self, env: &mut Env, time: u64, began: Instant, may_count: bool) -> bool {
         if time <= self.closing.closed {
             return true;
         }
@@ -62,7 +75,7 @@ impl Replica {
         }
         let proved = self.told_by_all(env).max(self.counted_by_a_majority(env));
         self.closing.closed = self.closing.closed.max(proved.min(self.closing.closed_to_fence));
-        if time > self.closing.closed && (is_barred || self.is_barring(env, time)) {
+        if may_count && time > self.closing.closed && (is_barred || self.is_barring(env, time)) {
             self.ask_for_census(env, time);
         }
         time <= self.closing.closed

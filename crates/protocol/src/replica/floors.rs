@@ -185,13 +185,17 @@ impl Replica {
         let is_heard = |peer: &NodeId| env.is_reachable(*peer);
         if !self.gapless().filter(is_heard).any(|peer| peer.region == region) {
             true
-        } else if self.peers().filter(is_heard).count() <= env.quorum().spare() {
+        } else if self.needs_all_that_it_hears(env) {
             false
         } else if self.is_in_touch(env, region) {
             waited > env.patience(BAR_IN_TOUCH_AFTER)
         } else {
             waited > env.patience(BAR_AFTER) || self.is_below_its_bar(region)
         }
+    }
+
+    pub fn needs_all_that_it_hears(&self, env: &Env) -> bool {
+        self.peers().filter(|&peer| env.is_reachable(peer)).count() <= env.quorum().spare()
     }
 
     /// Up to what time that region can hide no proposal from this replica.
