@@ -729,6 +729,7 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 5132: a census refuses queries beside slow or cut links](bug-5132-a-census-refuses-queries-beside-slow-or-cut-links.md)
 - [Bug 5170: the check blames a read_time that the log no longer covers](bug-5170-the-check-blames-a-read-time-that-the-log-no-longer-covers.md)
 - [Bug 5200: an error shows the password in a backup's address](bug-5200-an-error-shows-the-password-in-a-backups-address.md)
+- [Bug 5201: censuses in the background stop large writes on a narrow link](bug-5201-censuses-in-the-background-stop-large-writes-on-a-narrow-link.md)
 - [Bug 5210: a read-only transaction's second query is aborted](bug-5210-a-read-only-transactions-second-query-is-aborted.md)
 - [Bug 5211: an older cursor of a query for one key is refused](bug-5211-an-older-cursor-of-a-query-for-one-key-is-refused.md)
 - [Bug 5212: a small node tells a too large aggregation to try again](bug-5212-a-small-node-tells-a-too-large-aggregation-to-try-again.md)

@@ -17,10 +17,16 @@ Clusters of the real `729cc945` with TLS, tokens and a backup on SeaweedFS were 
 
 ## Fixes that have had little independent testing
 
-Those of 2551, 2700, 3071, 3116, 3857, 3859, 4231, 4603, 4825, 4941, 4970 to 4972, 5004, 5090, 5110 and 5130 to 5132 were at most read. The mail server's ledgers met no faults, and no sessions at once. That of 5212 has only its own test.
+Those of 2551, 2700, 3071, 3857, 3859, 4231, 4603, 4825, 4941, 4970 to 4972, 5004, 5090, 5110 and 5130 to 5132 were at most read. The mail server's ledgers met no faults, and no sessions at once. Those of 5201 and 5212 have only their own tests.
+
+## Tests that became weaker
+
+An independent review found these. Six scripts of `times/` allow longer closes, and two have lost their bound. The shaken scripts no longer cover version 12's campaigns. The counter's upgrade now requires a recovery (4195), and the test of joining gives its order to a member (3060). That of bug 4825 has another workload.
+It also found that two thirds of the random seeds run with `closes_times` off.
 
 ## Leads
 
+- A transaction that queries without an ancestor and writes took 615 ms at `d8a6ed7f` and at `5b5b04c9`, against 446 at `7543ba6f`.
 - A record had 49 queries at a `read_time` that were told that no region has the state. Nine succeeded later. Perhaps each region had copied another group.
 - Commits without an id took over 12 s at a node that had just rebooted. Its start may not count towards their time.
 - `cluster replace` once retired a group's only sound copy, while the others had bad blocks that nobody had found.
@@ -45,3 +51,4 @@ Those of 2551, 2700, 3071, 3116, 3857, 3859, 4231, 4603, 4825, 4941, 4970 to 497
 | CI at `5b5b04c9` | The fuzzers did not compile |
 | Go's `TestNoUpdateIsLost`, beside all process tests | A large commit was refused for its share of the processor (`upload/quota`) |
 | `quorate-check` with three regions and slow links | Bug 5170 |
+| CI at `e9c01ebc` | Bug 5201, and three tests of the simulator that the attempt at bug 3116 broke |

@@ -25,6 +25,16 @@ fn a_repair_ends_and_keeps_the_wrong_copy_whenever_a_replica_restarts() {
 }
 
 #[test]
+#[should_panic(expected = "known issue 3116:")]
+fn known_issue_3116_one_wrong_replica_stops_no_group_once_all_regions_are_back() {
+    let script = "cluster readers=none\nwrite a x=1\nrun 1500\nmisapply a\nisolate de\ntime_out\nhistory_delay bc 60000\n\
+                  send a x=2\nrun 200\nisolate bc\ntime_out\ntrim all 0\njoin ade ade\nrun 10000\n\
+                  history_delay bc 0\njoin all all\nrun 90000\ncopies abcde\n---\n";
+    let played = Script::play(script).unwrap();
+    assert!(!played.contains("stopped"), "known issue 3116: {played}");
+}
+
+#[test]
 #[should_panic(expected = "known issue 4194:")]
 fn known_issue_4194_a_rebooted_node_is_not_held_up_by_a_stuck_bulk_lane_beside_a_dark_region() {
     let script = "cluster\nwrite a x=1\nrun 1500\ncrash e\npower_off a\nclog d a\nstart a\nrun 60000\nstatus a\nlacking a\n---\n";

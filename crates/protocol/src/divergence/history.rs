@@ -7,8 +7,7 @@
 //! all of those itself. With full histories that is a single slot.
 //!
 //! Installs take the witnesses away. So a majority of equal copies also counts if one of them has been confirmed beyond
-//! the fork, since that took two independent executions (`group/copy/confirm.rs`). And two witnesses are enough against copies
-//! of one execution that their own replicas have failed to repeat.
+//! the fork, since that took two independent executions (`group/copy/confirm.rs`).
 
 use serde::{Deserialize, Serialize};
 
@@ -133,36 +132,7 @@ impl Accounts {
     /// Whether `side` is proved right up to the end of the fork.
     /// Script: divergence/copies_do_not_outvote_the_truth
     pub fn confirm(&self, side: &History, fork: Fork) -> bool {
-        self.witnesses(side, fork) >= self.0.quorum().majority()
-            || self.hold_confirmed(side, fork.differed)
-            || self.leave_one_mistake(side, fork)
-    }
-
-    /// Whether two replicas have executed what `side` has, and all that differ hold one copy, which nobody has confirmed, and which
-    /// all of them but one have failed to repeat. Every region must answer, since a silent one may know of a confirmation.
-    /// Script: divergence/failed_rechecks_leave_a_mistake_alone
-    fn leave_one_mistake(&self, side: &History, fork: Fork) -> bool {
-        let Some((_, mistake)) = self.all().find(|(_, it)| side.fork(&it.history).is_some()) else {
-            return false;
-        };
-        let holds_side = |it: &Account| {
-            it.history.agrees_from(side, fork.differed)
-                && it.failed_recheck.is_none()
-                && !it.stop.is_some_and(Stop::is_condemned)
-        };
-        let holds_mistake = |it: &Account| {
-            side.fork(&it.history).is_some_and(|own| {
-                it.confirmed < own.differed.min(fork.differed)
-                    && it.history.agrees_from(&mistake.history, own.differed)
-            })
-        };
-        // A restart forgets a failed recheck, and an outvoted copy gets no other.
-        let stands_by_it =
-            |it: &Account| it.failed_recheck.is_none() && !matches!(it.stop, Some(Stop::Outvoted(..)));
-        self.witnesses(side, fork) >= EXECUTIONS
-            && self.all().filter(|(_, it)| holds_side(it) || holds_mistake(it)).count()
-                == self.0.quorum().count()
-            && self.all().filter(|(_, it)| holds_mistake(it) && stands_by_it(it)).count() < EXECUTIONS
+        self.witnesses(side, fork) >= self.0.quorum().majority() || self.hold_confirmed(side, fork.differed)
     }
 
     /// Whether a majority has what `side` has after that slot, and that has been confirmed. If a copy that differs has been
