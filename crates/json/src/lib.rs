@@ -13,6 +13,7 @@
 
 mod nan;
 mod pieces;
+mod repeats;
 mod rounding;
 #[cfg(test)]
 mod tests;

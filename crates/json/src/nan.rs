@@ -36,6 +36,7 @@ impl Form {
 
     /// Does the same as [`Form::to_protobuf`], and also takes what [`Form::write_exact_json`] has written.
     pub fn to_exact_protobuf(&self, json: &[u8]) -> Result<Vec<u8>, Error> {
+        serde_json::from_slice::<crate::repeats::Unrepeated>(json)?;
         match self.to_protobuf(json) {
             Err(_) if has(json, BITS) => {}
             plain => return plain,
