@@ -37,6 +37,8 @@ const THREADS: usize = 12;
 const ROUND_THREADS: usize = 8;
 /// A store that takes this long over a small file counts as silent.
 const MAX_SILENCE: Duration = Duration::from_secs(10);
+/// For how long `status` looks for gaps that no tally lists.
+const SEEK_GAPS_FOR: Duration = Duration::from_secs(5);
 /// The keeper writes a tally every few seconds. One that is this old says nothing about the backup's health.
 const MAX_TALLY_AGE: Duration = Duration::from_secs(30);
 
@@ -81,6 +83,9 @@ pub struct RunningBackup {
     /// The times between those of each pair are excepted.
     #[serde(default)]
     pub gaps: Vec<(u64, u64)>,
+    /// Version 12 has listed none, and its files have not all been searched yet.
+    #[serde(default)]
+    pub may_have_more_gaps: bool,
     /// The lag counts from this time, and otherwise from the last one that can be restored.
     #[serde(default)]
     pub saved_until: Option<u64>,
@@ -102,6 +107,8 @@ pub struct Backups {
     sweeping: Arc<Semaphore>,
     /// Searches of the log must leave the disk to the votes.
     searching: Semaphore,
+    /// One `status` at a time looks for gaps, which may keep a thread for long.
+    seeking: Arc<Semaphore>,
     /// Up to when the backup is complete, if this node is one of those that may keep it.
     covered: Mutex<Option<u64>>,
     /// What such a node has found wrong at its last look. A store that takes no tally cannot say so itself.
@@ -117,7 +124,7 @@ impl Backups {
     pub fn start(node: &Arc<Node>) -> Arc<Backups> {
         let (opened, followed, covered, trouble, lacking, silent, recent_tally, recent_census) =
             Default::default();
-        let [threads, sweeping] = [THREADS, 1].map(Semaphore::new).map(Arc::new);
+        let [threads, sweeping, seeking] = [THREADS, 1, 1].map(Semaphore::new).map(Arc::new);
         let round_threads = Semaphore::new(ROUND_THREADS);
         let backups = Arc::new(Backups {
             node: node.clone(),
@@ -127,6 +134,7 @@ impl Backups {
             round_threads,
             silent,
             sweeping,
+            seeking,
             searching: Semaphore::new(2),
             covered,
             trouble,
@@ -238,12 +246,18 @@ impl Backups {
             let tally =
                 timeout(MAX_SILENCE, tally).await.unwrap_or_else(|_| Err(silence_of(&settings.location.url)));
             let tally = tally.unwrap_or_else(|why| Tally { trouble: Some(why), ..Tally::default() });
+            let unlisted = match tally.is_whole() && !tally.has_all_gaps {
+                true => self.seek_gaps(&settings).await,
+                false => Some(Vec::new()),
+            };
+            let may_have_more_gaps = unlisted.is_none();
             let Settings { location, id, retention_s, started, .. } = settings;
             // Such an end is about to be set back.
             let is_valid = tally.is_whole() && !self.is_ahead(tally.written);
             let covers = tally.earliest.filter(|_| is_valid).map(|first| (first, tally.end()));
             let saved_until = covers.and(Some(tally.saved_until()));
-            let (gaps, trouble) = (tally.gaps_with([]), self.trouble_with(tally, started));
+            let (gaps, trouble) =
+                (tally.gaps_with(unlisted.unwrap_or_default()), self.trouble_with(tally, started));
             let is_encrypted = location.key.is_some();
             running = Some(RunningBackup {
                 url: location.url,
@@ -252,11 +266,29 @@ impl Backups {
                 retention_s,
                 covers,
                 gaps,
+                may_have_more_gaps,
                 saved_until,
                 trouble,
             });
         }
         Ok(BackupStatus { clusters, now: self.node.stamp(), running })
+    }
+
+    /// The gaps that the increments show, unless finding them takes too long. The keeper has all the time that it needs.
+    async fn seek_gaps(&self, settings: &Settings) -> Option<Vec<(u64, u64)>> {
+        let seek = async {
+            let (mut gaps, turn) = (Vec::new(), Arc::new(self.seeking.clone().acquire_owned().await));
+            for shard in (0..self.node.config().cluster.shards).map(Shard) {
+                let turn = turn.clone();
+                gaps.extend(
+                    self.with_backup(settings, move |backup, _| (backup.gaps_in(shard), turn).0)
+                        .await
+                        .ok()?,
+                );
+            }
+            Some(gaps)
+        };
+        timeout(SEEK_GAPS_FOR, seek).await.ok()?
     }
 
     fn trouble_with(&self, tally: Tally, started: u64) -> Option<String> {

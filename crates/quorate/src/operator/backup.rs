@@ -236,7 +236,7 @@ fn show(status: &BackupStatus, json: bool) -> Result<Option<String>> {
         let status = json!({
             "running": true, "url": running.url, "encrypted": running.is_encrypted, "retention_seconds": running.retention_s,
             "earliest": earliest, "latest": latest, "lag_seconds": lag.map(|it| it.as_secs_f64()), "trouble": running.trouble,
-            "gaps": in_words(&running.gaps),
+            "gaps": in_words(&running.gaps), "may_have_more_gaps": running.may_have_more_gaps,
         });
         say!("{status}")?;
     } else {
@@ -256,6 +256,11 @@ fn show(status: &BackupStatus, json: bool) -> Result<Option<String>> {
             None => {}
         }
         show_gaps(&running.gaps)?;
+        if running.may_have_more_gaps {
+            say!(
+                "It may have gaps that an earlier release has not listed. `quorate backup verify` finds them."
+            )?;
+        }
     }
     let is_late = lag.map_or(running.trouble.is_some(), |lag| lag > HEALTHY_LAG);
     Ok(is_late

@@ -435,7 +435,7 @@ async fn beside_a_failing_store_a_restore_is_exact_or_refused() {
     assert_eq!(desk.try_restore(URL), None);
 }
 
-/// Bug 4213.
+/// Bugs 4213 and 5342.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn gaps_that_no_tally_lists_are_found_in_the_increments() {
     let desk = Desk::new();
@@ -457,7 +457,14 @@ async fn gaps_that_no_tally_lists_are_found_in_the_increments() {
     });
     assert!(desk.run(&format!("quorate backup verify --from {url}")).contains("has a gap"));
     let _older = desk.serve("--dir older");
-    eventually("status lists the gap", async || desk.status("--dir older")["gaps"][0].is_array()).await;
+    assert!(desk.run("quorate backup wait --dir older").contains("has a gap"));
+    let backup = tokio::task::block_in_place(|| Backup::open(&Location::new(&url, None).unwrap()).unwrap());
+    eventually("the tally lists the gap", async || {
+        let tally = tokio::task::block_in_place(|| backup.tally().unwrap());
+        tally.has_all_gaps && !tally.gaps_with([]).is_empty()
+    })
+    .await;
+    assert!(desk.status("--dir older")["gaps"][0].is_array());
 }
 
 /// Bug 4973.
