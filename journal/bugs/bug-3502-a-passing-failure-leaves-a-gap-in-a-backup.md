@@ -47,4 +47,4 @@ That is only a guess, and a wrong entry would spoil the backup. So the round bui
 
 **The price.** A healthy round does no more than before. A shard with a real gap has all logs read at least twice, for up to 15 s each time.
 
-**Its limits.** A listed gap still follows if every disk with a vote is lost or silent for 30 s, at version 12, or if the backup lags by over 12.5 minutes. A node that serves builds no group that takes over about 32 MB since the last base (bug 3120), and holds 128 MB of entries at most.
+**Its limits** are [bug 5344](bug-5344-a-backup-gets-a-gap-although-a-disk-has-the-writes.md). A listed gap still follows if every disk with a vote is lost or silent for 30 s, at version 12, or if the backup lags by over 12.5 minutes. A node that serves builds no group that takes over about 32 MB since the last base (bug 3120), and holds 128 MB of entries at most.

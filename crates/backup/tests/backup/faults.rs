@@ -400,3 +400,26 @@ fn entries_from_other_logs_are_saved_only_if_they_lead_to_the_confirmed_state() 
         world.verify().unwrap();
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue 5344:")]
+fn known_issue_5344_entries_from_other_logs_are_saved_for_a_large_group_too() {
+    let is_saved = |blocks| {
+        let mut world = World::new(7, None);
+        world.write(30);
+        world.complete();
+        (1..=blocks).for_each(|message| _ = world.write_large(message));
+        world.complete();
+        let group = world.write_large(1);
+        let logged =
+            BTreeMap::from_iter(world.store.logged(group, quorate_protocol::Slot(u64::MAX)).unwrap());
+        world.move_to_a_replica_without_the_log();
+        let mut chain = Chain::load(world.backup.clone(), group.shard(2), 0).unwrap();
+        let (mut draft, view) =
+            (chain.draft(0, world.now).unwrap(), world.store.view(group, Reach::Disk).unwrap());
+        assert!(!draft.save(&world.store, &view, Saving::ENTRIES).unwrap());
+        draft.save_found(vec![view], |_, slot| logged.get(&slot).cloned()).unwrap().is_empty()
+    };
+    assert!(is_saved(2));
+    assert!(is_saved(280), "known issue 5344: the backup gets a gap");
+}

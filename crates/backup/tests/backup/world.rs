@@ -91,6 +91,24 @@ impl World {
         }
     }
 
+    /// Gives the first user a message that fills a block, of which the model knows nothing. Returns that group.
+    pub fn write_large(&mut self, message: i64) -> GroupId {
+        let body = ValueType::BlobValue(std::iter::repeat_with(|| self.rng.u8(..)).take(140_000).collect());
+        let entity = pb::Entity {
+            key: Some(key(1, Some(message))),
+            properties: [("body".into(), value(body))].into(),
+        };
+        let upsert = pb::Mutation { operation: Some(Operation::Upsert(entity)), ..Default::default() };
+        let mutation = Mutation::new(Scope::new("p", "").unwrap(), upsert, || 0).unwrap();
+        self.now += 1;
+        let (group, id) = (mutation.group, TxnId(self.rng.u128(..).to_be_bytes()));
+        self.apply(
+            group,
+            [Commit::new(id, self.now, self.now, ReadSet::default(), vec![mutation]).into_txn()],
+        );
+        group
+    }
+
     pub fn apply(&self, group: GroupId, txns: impl IntoIterator<Item = Txn>) {
         let entry = Entry { txns: txns.into_iter().collect(), ..Entry::default() };
         let head = self.store.load(group).unwrap().head.after(&entry);
