@@ -22,6 +22,7 @@ use crate::message::{Key, Partition};
 use crate::query::{
     Aggregation, Continuation, Explain, Extent, Habits, History, Listing, Overlap, Query, Sequel,
 };
+use crate::queue::Underway;
 use crate::scan::ScanGroupsRequest;
 use crate::{Check, Heed, Invalid, Rows, Scope, codec, layout, pb};
 
@@ -65,6 +66,8 @@ enum Request {
     Scan(Box<ScanGroupsRequest>),
     Check(Box<Check>),
     Outbox(GroupId),
+    /// Since version 13.
+    Underway(Box<Underway>),
 }
 
 impl Read {
@@ -152,7 +155,11 @@ impl Read {
         match Arc::get_mut(&mut self.request).expect("nobody shares a new read") {
             Request::Listing(listing) => listing.explain = Some(explain),
             Request::Aggregation(aggregation) => aggregation.over.explain = Some(explain),
-            Request::Lookup(..) | Request::Scan(_) | Request::Check(_) | Request::Outbox(_) => {}
+            Request::Lookup(..)
+            | Request::Scan(_)
+            | Request::Check(_)
+            | Request::Outbox(_)
+            | Request::Underway(_) => {}
         }
         self.checksum ^= codec::checksum(&self.request);
         self
@@ -162,6 +169,19 @@ impl Read {
     pub fn scan(scope: Scope, request: ScanGroupsRequest) -> Result<Read, Invalid> {
         request.check()?;
         Ok(Read::of(scope, GroupId::default(), Request::Scan(Box::new(request))).1)
+    }
+
+    /// The same for the letters in the outboxes of a scan's groups, whatever its kind. See [`Posted`](crate::scan::Posted).
+    pub fn letters(scope: Scope, mut request: ScanGroupsRequest) -> Result<Read, Invalid> {
+        request.check()?;
+        let from = std::mem::take(&mut request.start_message);
+        let letters = Underway::Letters(ScanGroupsRequest { kind: String::new(), ..request }, from);
+        Ok(Read::of(scope, GroupId::default(), Request::Underway(Box::new(letters))).1)
+    }
+
+    /// The read of a receiver's mark for a sender.
+    pub fn mark(tenant: Tenant, receiver: GroupId, sender: GroupId) -> Read {
+        Read::of_tenant(tenant, receiver, Request::Underway(Box::new(Underway::Mark(sender)))).1
     }
 
     /// The read that makes a check for this project.
@@ -186,8 +206,14 @@ impl Read {
 
     /// Whether these rows of its group, even if they are stale or wrong, show that the answer is empty in every state.
     pub fn rules_out<R: Rows>(&self, rows: &R) -> Result<bool, R::Error> {
-        let Request::Scan(scan) = &*self.request else { return Ok(false) };
-        scan.rules_out(rows, self.options.group)
+        match &*self.request {
+            Request::Scan(scan) => scan.rules_out(rows, self.options.group),
+            Request::Underway(it) => match &**it {
+                Underway::Letters(scan, _) => scan.rules_out(rows, self.options.group),
+                Underway::Mark(_) => Ok(false),
+            },
+            _ => Ok(false),
+        }
     }
 
     fn of(scope: Scope, group: GroupId, request: Request) -> (GroupId, Read) {
@@ -329,7 +355,7 @@ impl Read {
             Request::Lookup(keys, _) => {
                 Footprint::of(keys.iter().map(|sought| layout::footprint(sought.row)))
             }
-            Request::Scan(_) | Request::Outbox(_) => Footprint::Everything,
+            Request::Scan(_) | Request::Outbox(_) | Request::Underway(_) => Footprint::Everything,
             Request::Check(check) => check.reads.clone(),
             Request::Listing(listing) => of_query(&listing.query),
             Request::Aggregation(aggregation) => of_query(&aggregation.over.query),
@@ -371,7 +397,11 @@ impl Read {
     pub(crate) fn cacheable_query(&self) -> Option<(&Query, bool)> {
         match &*self.request {
             _ if self.options.observing || self.continuation().is_some() => None,
-            Request::Lookup(..) | Request::Scan(_) | Request::Check(_) | Request::Outbox(_) => None,
+            Request::Lookup(..)
+            | Request::Scan(_)
+            | Request::Check(_)
+            | Request::Outbox(_)
+            | Request::Underway(_) => None,
             Request::Listing(listing) => listing.explain.is_none().then_some((&listing.query, true)),
             Request::Aggregation(it) => it.over.explain.is_none().then_some((&it.over.query, false)),
         }
@@ -386,6 +416,7 @@ impl Read {
             }
             Request::Scan(scan) => scan.encoded_len(),
             Request::Outbox(first) => size_of_val(first),
+            Request::Underway(it) => postcard::experimental::serialized_size(it).unwrap_or(0),
             Request::Check(check) => postcard::experimental::serialized_size(check).unwrap_or(0),
             Request::Listing(listing) => listing.size(),
             Request::Aggregation(aggregation) => aggregation.size(),

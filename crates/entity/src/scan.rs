@@ -12,13 +12,12 @@ use crate::error::require;
 use crate::message::{Key, wire};
 use crate::ordered::Edge;
 use crate::queue::OUTBOX_KIND;
-pub use crate::queue::OutboxSpan;
+pub use crate::queue::{OutboxSpan, Posted};
 use crate::rows::{continue_if, try_scan_metered};
 use crate::stored::Stored;
 use crate::{Invalid, Meter, Rows, layout, pb, root_of};
 
 const GROUPS: u32 = 1;
-const HAS_QUEUED: u32 = 5;
 const ROOT: u32 = 1;
 const ENTITIES: u32 = 2;
 const VERSION: u32 = 3;
@@ -67,6 +66,10 @@ pub struct ScanGroupsRequest {
     #[prost(uint64, tag = "11")]
     #[serde(skip)]
     pub read_time: u64,
+    /// The last reply's `next_message`.
+    #[prost(bytes = "vec", tag = "12")]
+    #[serde(skip)]
+    pub start_message: Vec<u8>,
 }
 
 /// The first groups of the range, in the order of their positions. There may be none, although more follow.
@@ -84,9 +87,12 @@ pub struct ScanGroupsResponse {
     /// A `read_time` that covers all that the page's groups have, deletions included. It is zero if no such time can be read.
     #[prost(uint64, tag = "4")]
     pub covered_by: u64,
-    /// Entities were asked for, and some group of the project in the page's range has letters in the state that is shown.
-    #[prost(bool, tag = "5")]
-    pub has_queued: bool,
+    /// For a scan of outboxes with a `read_time`: what the messages will do that were on their way then. Each queue is in its order.
+    #[prost(message, repeated, tag = "6")]
+    pub messages: Vec<pb::Mutation>,
+    /// The `start_message` of the next request.
+    #[prost(bytes = "vec", tag = "7")]
+    pub next_message: Vec<u8>,
 }
 
 /// A group that has entities.
@@ -117,18 +123,18 @@ impl ScanGroupsRequest {
         Ok(last.filter(|&last| first <= last).map(|last| id(first)..=id(last)))
     }
 
-    /// A scan of the kind `__outbox__` lists nothing. Each page waits until the messages that its groups have queued so far
-    /// have arrived, in all of the project's databases and namespaces.
+    /// A scan of the kind `__outbox__` lists no groups. Each page waits until the messages that its groups have queued so far
+    /// have arrived, in all of the project's databases and namespaces. With a `read_time` it lists messages instead.
     pub fn is_of_outboxes(&self) -> bool {
         self.kind.as_bytes() == OUTBOX_KIND
     }
 
     /// The request is hashed for every group, so it must be short.
     pub(crate) fn check(&self) -> Result<(), Invalid> {
-        let longest = self.kind.len().max(self.namespace_id.len());
+        let longest = self.kind.len().max(self.namespace_id.len()).max(self.start_message.len());
         require!(
             longest <= MAX_NAME_BYTES,
-            "a scan's kind or namespace has more than {MAX_NAME_BYTES} bytes"
+            "a scan's kind, namespace or start_message has more than {MAX_NAME_BYTES} bytes"
         );
         Ok(())
     }
@@ -189,9 +195,6 @@ impl ScanGroupsRequest {
         let mut response = Vec::new();
         if !scanned.is_empty() {
             wire::put_bytes(&mut response, GROUPS, &[&scanned]);
-        }
-        if self.with_entities && OutboxSpan::exists(rows, &self.project_id, meter)? {
-            prost::encoding::bool::encode(HAS_QUEUED, &true, &mut response);
         }
         Ok(response)
     }

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use prost::Message as _;
-use quorate_entity::scan::{OutboxSpan, ScanGroupsRequest, ScanGroupsResponse};
-use quorate_entity::{Invalid, Read, Reply, Scope};
+use quorate_entity::scan::{OutboxSpan, Posted, ScanGroupsRequest, ScanGroupsResponse};
+use quorate_entity::{Invalid, Read, Reply, Scope, pb};
 use quorate_node::PageSize;
 use quorate_protocol::GroupId;
 use quorate_worker::{Consistency, ReadRequest, SnapshotUse};
@@ -21,6 +21,7 @@ const PAGE_BYTES: u64 = 2 << 20;
 const GROUP_BYTES: usize = 1 << 20;
 const SCANS_OF_OUTBOXES_SINCE: u32 = 13;
 const SENDERS_AT_ONCE: usize = 256;
+const MARKS_AT_ONCE: usize = 64;
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 /// A checked request.
@@ -29,23 +30,29 @@ pub struct Scan {
     range: Option<RangeInclusive<GroupId>>,
     groups: usize,
     time: Option<u64>,
+    lists_messages: bool,
 }
 
 impl Scan {
     pub fn new(scope: Scope, request: ScanGroupsRequest) -> Result<Scan, Invalid> {
         let groups = if request.limit == 0 { usize::MAX } else { request.limit as usize };
         let time = (request.read_time != 0).then_some(request.read_time);
-        Ok(Scan {
-            time,
-            range: request.range()?,
-            groups,
-            read: Read::scan(scope, request)?.within(GROUP_BYTES),
-        })
+        let (range, lists_messages) = (request.range()?, time.is_some() && request.is_of_outboxes());
+        let read = match lists_messages {
+            true => Read::letters(scope, request)?,
+            false => Read::scan(scope, request)?.within(GROUP_BYTES),
+        };
+        Ok(Scan { read, range, groups, time, lists_messages })
     }
 }
 
+fn corrupt(why: quorate_entity::Corrupt) -> Status {
+    Status::unavailable(why.to_string())
+}
+
 impl Call<'_> {
-    pub(super) async fn scan(&self, Scan { read, range, groups, time }: Scan) -> Result<Message, Status> {
+    pub(super) async fn scan(&self, scan: Scan) -> Result<Message, Status> {
+        let Scan { read, range, groups, time, lists_messages } = scan;
         let Some(range) = range else { return Ok(Message::of(&ScanGroupsResponse::default())) };
         // A replica of version 12 would look through all its groups, and find no message.
         let has_waited = read.scans_outboxes();
@@ -62,13 +69,20 @@ impl Call<'_> {
             self.router.scatter(&read, range, time, PageSize { groups, work: PAGE_BYTES }, self.deadline);
         let page = page.await.map_err(failed_harmlessly)?;
         let covering = page.version.max(self.node.surely_passed().unwrap_or(0));
-        let end = ScanGroupsResponse {
+        let mut end = ScanGroupsResponse {
             covered_by: if self.router.is_near(covering) { covering } else { 0 },
-            groups: Vec::new(),
             next: page.next.map(|id| id.0.into()).unwrap_or_default(),
             has_waited,
-            has_queued: false,
+            ..Default::default()
         };
+        if let Some(time) = time.filter(|_| lists_messages) {
+            let (letters, rest) = Posted::page(&page.replies).map_err(corrupt)?;
+            if let Some(rest) = rest {
+                (end.next, end.next_message) = (rest.sender.0.into(), rest.place());
+            }
+            end.messages = self.still_underway(&read, &letters, time).await?;
+            return Ok(Message::of(&end));
+        }
         if has_waited {
             let senders = stream::iter(&page.replies).map(Ok);
             senders
@@ -90,9 +104,31 @@ impl Call<'_> {
         self.at(time.max(self.node.stamp())).await.map(drop)
     }
 
+    /// What those of some `letters` will do that had not arrived at this time.
+    async fn still_underway(
+        &self,
+        read: &Read,
+        letters: &[Posted],
+        time: u64,
+    ) -> Result<Vec<pb::Mutation>, Status> {
+        let queues =
+            Vec::from_iter(letters.chunk_by(|a, b| (a.sender, a.receiver) == (b.sender, b.receiver)));
+        let requests = Vec::from_iter(queues.iter().map(|queue| {
+            let Posted { sender, receiver, .. } = queue[0];
+            let mark = Read::mark(read.tenant(), receiver, sender);
+            ReadRequest::new(receiver, Consistency::At(time), SnapshotUse::None, mark)
+        }));
+        let marks = stream::iter(requests).map(|request| self.router.read(request, self.deadline));
+        let marks: Vec<_> = marks.buffered(MARKS_AT_ONCE).try_collect().await.map_err(failed_harmlessly)?;
+        let left = queues.iter().zip(&marks).flat_map(|(queue, (mark, _))| {
+            queue.iter().filter_map(|letter| letter.unless_taken(mark).transpose())
+        });
+        left.collect::<Result<_, _>>().map_err(corrupt)
+    }
+
     /// Waits until the letters that were `found` in an outbox have left it, which they do only once they have arrived.
     async fn await_delivery(&self, read: &Read, found: &Reply) -> Result<(), Status> {
-        let span = |reply: &Reply| OutboxSpan::of(reply).map_err(|why| Status::unavailable(why.to_string()));
+        let span = |reply: &Reply| OutboxSpan::of(reply).map_err(corrupt);
         let Some(OutboxSpan { sender, newest, .. }) = span(found)? else { return Ok(()) };
         while Instant::now() + 5 * LOOK_EVERY < self.deadline {
             tokio::time::sleep(LOOK_EVERY).await;

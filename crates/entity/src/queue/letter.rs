@@ -17,9 +17,9 @@ pub struct Letter<'a> {
     pub receiver: GroupId,
     key: Key<'a>,
     /// [`Verb::Upsert`] or [`Verb::Delete`], neither of which can be refused.
-    verb: Verb,
+    pub(super) verb: Verb,
     /// As in [`Change::entity`].
-    entity: Cow<'a, [u8]>,
+    pub(super) entity: Cow<'a, [u8]>,
 }
 
 impl<'a> Letter<'a> {

@@ -10,6 +10,7 @@
 mod letter;
 mod page;
 mod span;
+mod underway;
 
 pub(crate) use letter::{Letter, OUTBOX_KIND};
 pub(crate) use page::read_page;
@@ -17,6 +18,8 @@ pub use page::{OutboxPage, Parcel};
 use quorate_protocol::Slot;
 use serde::{Deserialize, Serialize};
 pub use span::OutboxSpan;
+pub use underway::Posted;
+pub(crate) use underway::Underway;
 
 use crate::write::Unfinished;
 use crate::{Corrupt, Rows, codec};

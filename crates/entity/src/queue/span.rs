@@ -5,7 +5,7 @@ use std::ops::ControlFlow::{Break, Continue};
 use quorate_protocol::GroupId;
 use serde::{Deserialize, Serialize};
 
-use super::{Backlog, Letter};
+use super::Letter;
 use crate::rows::try_scan_metered;
 use crate::short_bytes::ShortBytes;
 use crate::{Corrupt, Meter, Reply, Rows, codec, layout};
@@ -43,19 +43,6 @@ impl OutboxSpan {
             Ok(Continue(()))
         })?;
         Ok(span.map(|span| codec::encode(FORMAT, &span).to_vec()).unwrap_or_default())
-    }
-
-    /// Whether the group has letters of this project.
-    pub(crate) fn exists<R: Rows>(rows: &R, project: &str, meter: &Meter) -> Result<bool, R::Error> {
-        let [start, end] = [layout::OUTBOX, layout::OUTBOX + 1].map(|it| ShortBytes::join(&[&[it]]));
-        let mut exists = false;
-        if Backlog::of(rows)?.is_some() {
-            try_scan_metered(rows, &(start..end), false, meter, |_, letter| {
-                exists = Letter::open(letter)?.project() == project.as_bytes();
-                Ok(Break(()))
-            })?;
-        }
-        Ok(exists)
     }
 
     /// The span in such an answer, unless that is empty.

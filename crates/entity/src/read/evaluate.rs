@@ -108,6 +108,7 @@ fn answer_from<R: Rows>(rows: &R, applied: Slot, read: &Read, meter: &Meter) -> 
         }
         Request::Scan(scan) => plain(scan.answer(rows, read.options.group, read.options.room, meter)?)?,
         Request::Outbox(first) => plain(crate::queue::read_page(rows, *first, meter)?)?,
+        Request::Underway(it) => plain(it.answer(rows, read.options.group, meter)?)?,
         Request::Check(check) => check.answer(rows, meter)?,
         Request::Listing(listing) => {
             search(rows, applied, meter, &mut observed, listing, false, |searcher, version| {

@@ -4,6 +4,7 @@ use std::fs;
 use std::io::{Read, Write};
 use std::process::{Command, Output, Stdio};
 
+use quorate_entity::scan::ScanGroupsRequest;
 use quorate_lab::{Fault, Region};
 use serde_json::{Value, json};
 
@@ -163,10 +164,15 @@ async fn an_import_names_a_bad_line_keeps_the_order_of_its_lines_and_reserves_th
     };
     let not_text = good(1).to_string().bytes().map(|byte| if byte == b'T' { 0xe9 } else { byte }).collect();
     let elsewhere = json!({ "key": key(&json!({ "projectId": "other" }), "A/1") });
-    let bad: [(Vec<u8>, &str); 8] = [
+    let bad: [(Vec<u8>, &str); 9] = [
         (good(1).to_string()[..30].into(), "EOF"),
         (good(1).to_string().repeat(2).into(), "trailing"),
         (not_text, "unicode"),
+        // Bug 5340.
+        (
+            good(1).to_string().replace(r#""v":"#, r#""\u0076":{"nullValue":null},"v":"#).into(),
+            "\"v\" is given twice",
+        ),
         (br#"{"properties":{}}"#.into(), "no key"),
         (br#"{"key":{"path":[{"kind":"A"}]}}"#.into(), "incomplete"),
         (entity("A/1", json!({ "textValue": "" })).to_string().into(), "textValue"),
@@ -311,4 +317,70 @@ async fn an_export_fails_if_the_pipe_that_it_was_given_breaks() {
     let export = rig.spawn(&format!("export --output {}", pipe.display()));
     fs::File::open(pipe).unwrap().read_exact(&mut [0]).unwrap();
     assert!(failure(export.wait_with_output().unwrap()).contains("incomplete"));
+}
+
+/// Bug 4972. A bookmark gives the export the time of the commit itself, which a busy sender's export gets by chance.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_has_the_messages_of_every_commit_that_it_has() {
+    use crate::build::send;
+    use crate::client::{key, put_noise, upsert};
+    use crate::spanning::set;
+    let rig = Rig::with_few_shards().await;
+    let (client, sender) = (rig.client(Region::UsEast), key(&[("Debit", 1)]));
+    let commit = async |writes: Vec<_>| {
+        let written = crate::open::insist(async || client.commit(None, writes.clone()).await).await;
+        written.mutation_results[0].version as u64
+    };
+    commit(vec![set("Account", 1, 1), set("Account", 2, 1), set("Account", 3, 1)]).await;
+    // They replace an entity twice, delete one, and are too many and too large for a page.
+    let operation = Some(crate::client::pb::mutation::Operation::Delete(key(&[("Account", 2)])));
+    let deletion = crate::client::pb::Mutation { operation, ..Default::default() };
+    let mut letters = vec![set("Account", 1, 2), set("Account", 1, 3), deletion];
+    letters.extend((1..=300).map(|id| upsert(key(&[("Credit", id % 20 + 1), ("Part", id)]))));
+    letters.extend((1..=3).map(|part| put_noise(1, part, 600_000)));
+    let letters = letters.into_iter().map(|letter| send(sender.clone(), letter));
+    let time = commit([upsert(sender.clone())].into_iter().chain(letters).collect()).await;
+
+    for kind in ["", "Account"] {
+        let scan = ScanGroupsRequest {
+            start: vec![0; 16],
+            project_id: "test".into(),
+            kind: kind.into(),
+            with_entities: true,
+            all_databases: true,
+            all_namespaces: true,
+            ..Default::default()
+        };
+        rig.save("all.resume", json!({ "scan": scan, "time": time, "bytes": 0, "entities": 0 }).to_string());
+        let file = rig.save("all", "");
+        let export = format!("export --project test{}", if kind.is_empty() { "" } else { " --kind Account" });
+        rig.command(&format!("{export} --output {file} --resume"));
+        let (then, now) = (fs::read_to_string(file).unwrap(), rig.command(&export));
+        assert_eq!(now.lines().count(), if kind.is_empty() { 306 } else { 2 });
+        assert!(sorted(&then) == sorted(&now), "it has {} lines", then.lines().count());
+    }
+
+    // A letter stays in its outbox for a moment after it has arrived, and must then undo no later write.
+    let sent = commit(vec![upsert(sender.clone()), send(sender, set("Account", 4, 1))]).await;
+    rig.command("export --project test --kind Account");
+    let of = |kind: &str, read_time| ScanGroupsRequest {
+        project_id: "test".into(),
+        kind: kind.into(),
+        with_entities: true,
+        read_time,
+        ..Default::default()
+    };
+    let whole = async |mut request: ScanGroupsRequest| {
+        let (mut versions, mut messages) = (Vec::new(), 0);
+        loop {
+            let page = crate::scans::page(&rig, Region::EuWest, &request).await.unwrap();
+            versions.extend(page.groups.iter().flat_map(|it| &it.entities).map(|it| it.version as u64));
+            (messages, request.start) = (messages + page.messages.len(), page.next);
+            if request.start.is_empty() {
+                return (versions.into_iter().max(), messages);
+            }
+        }
+    };
+    let arrived = whole(of("Account", 0)).await.0.unwrap();
+    assert_eq!([whole(of("__outbox__", sent)).await.1, whole(of("__outbox__", arrived)).await.1], [1, 0]);
 }

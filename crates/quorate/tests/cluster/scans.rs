@@ -14,7 +14,7 @@ use crate::exports::{key, lines, sorted};
 use crate::operator::SHARDS;
 use crate::rig::{Rig, eventually};
 
-async fn page(rig: &Rig, region: Region, request: &ScanGroupsRequest) -> Result<ScanGroupsResponse> {
+pub async fn page(rig: &Rig, region: Region, request: &ScanGroupsRequest) -> Result<ScanGroupsResponse> {
     let channel = Endpoint::new(format!("http://{}", rig.node(region).endpoint)).unwrap().connect_lazy();
     let (mut client, path) =
         (tonic::client::Grpc::new(channel), PathAndQuery::from_static("/quorate.v1.Quorate/ScanGroups"));

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use quorate_entity::scan::ScanGroupsRequest;
 use serde::{Deserialize, Serialize};
 
-use super::Chunk;
+use super::{Chunk, Messages};
 use crate::data::progress::{Progress, count};
 use crate::output::remark;
 
@@ -28,21 +28,42 @@ pub struct Destination {
     can_resume: bool,
 }
 
+/// What an export goes without. One that goes on with another may give up more, but cannot make up for what that has.
+#[derive(Clone, Copy, Default)]
+pub struct Flags {
+    pub no_wait: bool,
+    pub group_by_group: bool,
+}
+
 /// The first `bytes` of the partial file have all the groups of the scan before `next`.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Bookmark {
     scan: ScanGroupsRequest,
     /// The time at which they were read, unless it is 0.
     #[serde(default)]
     time: u64,
+    /// Those that were on their way at that time, once they are known. The file lacks the entities that they write, which come last.
+    #[serde(default)]
+    messages: Option<Messages>,
+    /// The flags with which some of it was written.
+    #[serde(default)]
+    no_wait: bool,
+    #[serde(default)]
+    group_by_group: bool,
     next: Option<u128>,
     bytes: u64,
     entities: u64,
 }
 
 impl Destination {
-    pub fn open(output: Option<&Path>, scan: &ScanGroupsRequest, resume: bool) -> Result<Destination> {
-        let written = Bookmark { scan: scan.clone(), time: 0, next: None, bytes: 0, entities: 0 };
+    pub fn open(
+        output: Option<&Path>,
+        scan: &ScanGroupsRequest,
+        flags: Flags,
+        resume: bool,
+    ) -> Result<Destination> {
+        let Flags { no_wait, group_by_group } = flags;
+        let written = Bookmark { scan: scan.clone(), no_wait, group_by_group, ..Bookmark::default() };
         let Some(path) = output.filter(|&path| path != "-" && path != "/dev/stdout") else {
             let file = io::stdout().as_fd().try_clone_to_owned()?.into();
             return Ok(Destination { file, path: None, written, saved: None, can_resume: true });
@@ -76,8 +97,18 @@ impl Destination {
             let old = old.filter(|old| old.scan == new.scan && old.bytes <= length).context(
                 "the interrupted export had other flags, or its files have changed. Leave out --resume to begin again",
             )?;
+            for (flag, was, is) in [
+                ("--no-wait", old.no_wait, new.no_wait),
+                ("--group-by-group", old.group_by_group, new.group_by_group),
+            ] {
+                ensure!(
+                    is || !was,
+                    "the interrupted export had {flag}. Repeat that, or leave out --resume to begin again"
+                );
+            }
             remark!("Going on after {}, which are as they were then.", count(old.entities));
-            (old, Some(Instant::now()))
+            let (no_wait, group_by_group) = (new.no_wait, new.group_by_group);
+            (Bookmark { no_wait, group_by_group, ..old }, Some(Instant::now()))
         } else {
             remove(&bookmark)?;
             (new, None)
@@ -94,9 +125,23 @@ impl Destination {
         Ok(self.written.time)
     }
 
-    /// Takes note that the groups are no longer all of one time.
+    /// The groups that follow are read in later states, to which the messages of that time no longer apply.
     pub fn give_up_time(&mut self) {
-        self.written.time = 0;
+        let Bookmark { scan, messages, next, .. } = &mut self.written;
+        messages.iter_mut().for_each(|it| it.keep_before(&scan.project_id, next.unwrap_or(0)));
+    }
+
+    /// Whether the messages of its time have yet to be found.
+    pub fn lacks_messages(&self) -> bool {
+        self.written.messages.is_none()
+    }
+
+    pub fn keep_messages(&mut self, messages: Messages) {
+        self.written.messages = Some(messages);
+    }
+
+    pub fn messages(&self) -> Messages {
+        self.written.messages.clone().unwrap_or_default()
     }
 
     /// What follows may lack messages, so no later run may take it for a part of a whole export. An earlier run's bookmark stays.
@@ -174,11 +219,30 @@ fn remove(path: &Path) -> io::Result<()> {
 mod tests {
     use super::*;
 
+    /// Bug 5341.
+    #[test]
+    fn an_export_that_went_without_something_is_not_resumed_as_a_whole_one() {
+        let (folder, whole) = (tempfile::tempdir().unwrap(), Flags::default());
+        for lesser in [Flags { no_wait: true, ..whole }, Flags { group_by_group: true, ..whole }] {
+            let run = |flags, resume| {
+                let mut destination =
+                    Destination::open(Some(&folder.path().join("all")), &Default::default(), flags, resume)?;
+                destination.saved = None;
+                destination.write(&Chunk { next: Some(1), ..Chunk::default() }, &mut Progress::new(), None)
+            };
+            run(whole, false).and_then(|()| run(lesser, true)).and_then(|()| run(lesser, true)).unwrap();
+            assert!(format!("{:#}", run(whole, true).unwrap_err()).contains("Repeat that"));
+        }
+    }
+
     /// Bug 4971.
     #[test]
     fn a_run_that_may_lack_messages_leaves_the_bookmark_where_it_was() {
         let folder = tempfile::tempdir().unwrap();
-        let open = || Destination::open(Some(&folder.path().join("all")), &Default::default(), true).unwrap();
+        let open = || {
+            Destination::open(Some(&folder.path().join("all")), &Default::default(), Flags::default(), true)
+                .unwrap()
+        };
         let write_until = |mut destination: Destination, next| {
             let chunk = Chunk { lines: b"{}\n".into(), entities: 1, next: Some(next), ..Chunk::default() };
             destination.saved = None;

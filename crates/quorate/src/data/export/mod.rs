@@ -1,11 +1,13 @@
 //! `quorate export`.
 
 mod destination;
+mod messages;
 mod moment;
 mod pages;
 
 use std::io::ErrorKind;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use prost::Message;
@@ -19,13 +21,17 @@ use super::progress::{Progress, count};
 use super::{Common, tree};
 use crate::client::Client;
 use crate::output::{printable, remark};
-use destination::Destination;
+use destination::{Destination, Flags};
+use messages::Messages;
+
+/// The kind that makes a scan one of queued messages.
+const OUTBOX: &str = "__outbox__";
 
 /// Write entities as JSON lines, in Datastore's own form, for `quorate import`.
 ///
 /// Without a key, --database or --namespace, it writes the whole project. The result has every write that
-/// was acknowledged before the command began. It shows all groups at one time, and so no part of a transaction.
-/// It can lack the messages that are queued after it has begun.
+/// was acknowledged before the command began. It shows all groups at one time, and so no part of a transaction,
+/// and as if the messages that they had queued by then had arrived.
 #[derive(clap::Args)]
 #[command(
     after_help = "Examples:\n  quorate export User/ada > ada.jsonl\n  quorate export --kind Message --output mail.jsonl"
@@ -43,7 +49,7 @@ pub struct Args {
     /// Do not wait for queued messages to arrive. The export then lacks those that have not
     #[arg(long)]
     no_wait: bool,
-    /// Show each group at its own moment. That needs no earlier states, but may hold part of a transaction over several groups
+    /// Show each group at its own moment. That needs no earlier states, but may hold part of a transaction over several groups, or a commit without its messages
     #[arg(long)]
     group_by_group: bool,
     #[command(flatten)]
@@ -61,8 +67,6 @@ pub struct Chunk {
     next: Option<u128>,
     /// The position of a group that is left out here, since it is stopped.
     stopped: Option<u128>,
-    /// As in [`ScanGroupsResponse`](quorate_entity::scan::ScanGroupsResponse).
-    has_queued: bool,
 }
 
 impl Chunk {
@@ -74,7 +78,7 @@ impl Chunk {
         }
         Ok(Chunk {
             lines: printable(str::from_utf8(&lines)?).into(),
-            entities: results.len() as u64,
+            entities: results.iter().flat_map(|result| &result.entity).count() as u64,
             ..Chunk::default()
         })
     }
@@ -85,14 +89,15 @@ pub fn run(Args { keys, output, resume, no_wait, group_by_group, selection, comm
     keys.iter().try_for_each(tree::check_complete).context("to export a kind, use --kind")?;
     let (client, mut scan) =
         (common.target.connect()?, ScanGroupsRequest { with_entities: true, ..selection.request(&common) });
-    let mut destination = Destination::open(output.as_deref(), &scan, resume)?;
+    ensure!(scan.kind != OUTBOX, "queued messages cannot be exported, but only what they write");
+    let mut destination =
+        Destination::open(output.as_deref(), &scan, Flags { no_wait, group_by_group }, resume)?;
     let arrived = if no_wait { Ok(Vec::new()) } else { await_messages(&client, &common.project) };
     let mut uncovered = arrived.as_ref().cloned().unwrap_or_default();
+    let may_pass = |error: &anyhow::Error| error.downcast_ref().is_some_and(quorate_api::RpcStatus::may_pass);
     // A stopped sender or receiver must not keep all other groups from being written.
-    let (proceeding, arrived) = match arrived {
-        Err(error) if !error.downcast_ref().is_some_and(quorate_api::RpcStatus::may_pass) => {
-            (Err(error), Ok(()))
-        }
+    let (proceeding, mut arrived) = match arrived {
+        Err(error) if !may_pass(&error) => (Err(error), Ok(())),
         arrived => (Ok(()), arrived.and_then(|senders| check_none_stopped(&senders))),
     };
     let exported = proceeding.and_then(|()| {
@@ -100,6 +105,13 @@ pub fn run(Args { keys, output, resume, no_wait, group_by_group, selection, comm
             destination.give_up_time();
         } else {
             scan.read_time = destination.time(|| find_time(&client, &keys, &scan, &mut uncovered))?;
+        }
+        if scan.read_time != 0 && !no_wait && arrived.is_ok() && destination.lacks_messages() {
+            match Messages::find(&client, &keys, &scan, &mut uncovered) {
+                Ok(messages) => destination.keep_messages(messages),
+                Err(error) if may_pass(&error) => arrived = Err(error),
+                Err(error) => return Err(error),
+            }
         }
         if arrived.is_err() || !uncovered.is_empty() {
             destination.forbid_resuming();
@@ -133,18 +145,13 @@ fn find_time(
     scan: &ScanGroupsRequest,
     uncovered: &mut Vec<u128>,
 ) -> Result<u64> {
-    let scans = match keys {
-        [] => vec![scan.clone()],
-        [_] => return Ok(0),
-        _ => keys.iter().map(|key| moment::scan_of(&scan.project_id, key)).collect::<Result<_>>()?,
-    };
-    moment::covering(client, scans, uncovered)
+    if keys.len() == 1 { Ok(0) } else { moment::covering(client, moment::scans(keys, scan)?, uncovered) }
 }
 
 /// A queued message is an entity only once it has arrived. Any group may have sent one to those that are exported.
 /// Returns the stopped groups, which cannot tell.
 fn await_messages(client: &Client, project: &str) -> Result<Vec<u128>> {
-    let (project_id, kind) = (project.into(), "__outbox__".into());
+    let (project_id, kind) = (project.into(), OUTBOX.into());
     let request = ScanGroupsRequest { project_id, kind, start: vec![0], ..Default::default() };
     let stopped = pages::each(client, &request, &[], |page| {
         if !page.has_waited {
@@ -161,16 +168,16 @@ fn export_keys(
     scan: &ScanGroupsRequest,
     destination: &mut Destination,
 ) -> Result<()> {
-    let mut progress = Progress::new();
+    let (mut progress, messages) = (Progress::new(), destination.messages());
     for key in keys {
-        let before = destination.entities();
+        let mut is_there = !scan.kind.is_empty() || messages.write_under(key);
         tree::each_batch(client, key, tree::under(key, &scan.kind), scan.read_time, |batch| {
-            destination.write(&Chunk::of(batch)?, &mut progress, None)
+            is_there |= !batch.is_empty();
+            destination.write(&messages.spare(batch)?, &mut progress, None)
         })?;
-        let is_there = destination.entities() > before || !scan.kind.is_empty();
         ensure!(is_there, "there is nothing at or under {} in project {}", show_key(key), scan.project_id);
     }
-    Ok(())
+    destination.write(&messages.written(), &mut progress, None)
 }
 
 fn export_groups(
@@ -182,13 +189,8 @@ fn export_groups(
     let (start, end) =
         (position(&scan.start)?, if scan.end.is_empty() { u128::MAX } else { position(&scan.end)? });
     let (mut progress, mut reached) = (Progress::new(), destination.resumes_at().unwrap_or(start));
-    let (mut stopped, mut has_queued) = (Vec::new(), false);
-    pages::read(client, &scan, reached..end, |mut chunk| {
-        if chunk.has_queued && !std::mem::replace(&mut has_queued, true) {
-            remark!(
-                "This export may lack messages that were still queued at its time. To have all, stop their senders first."
-            );
-        }
+    let (mut stopped, messages) = (Vec::new(), Arc::new(destination.messages()));
+    pages::read(client, &scan, reached..end, &messages, |mut chunk| {
         reached = chunk.next.unwrap_or(reached);
         // An export that is resumed must begin at the first group that was left out.
         chunk.next = chunk.stopped.or(chunk.next).filter(|_| stopped.is_empty());
@@ -197,12 +199,13 @@ fn export_groups(
     })?;
     let stopped = pages::retry(&scan, stopped, awaited, |only, range| {
         let mut stopped = Vec::new();
-        pages::read(client, &only, range, |chunk| {
+        pages::read(client, &only, range, &messages, |chunk| {
             stopped.extend(chunk.stopped);
             destination.write(&Chunk { next: None, ..chunk }, &mut progress, None)
         })?;
         Ok(stopped)
     })?;
+    destination.write(&messages.written(), &mut progress, None)?;
     check_none_stopped(&stopped).context("some groups are left out, and all others are written")
 }
 

@@ -5,6 +5,7 @@
 use anyhow::Result;
 use quorate_entity::scan::ScanGroupsRequest;
 use quorate_entity::{Read, Scope, pb};
+use quorate_protocol::GroupId;
 
 use crate::client::Client;
 use crate::output::remark;
@@ -35,10 +36,21 @@ pub fn covering(client: &Client, scans: Vec<ScanGroupsRequest>, uncovered: &mut 
     Ok(time.unwrap_or(0))
 }
 
-/// The scan of one key's group.
-pub fn scan_of(project: &str, key: &pb::Key) -> Result<ScanGroupsRequest> {
+/// The scans of the groups of these keys. Without any, that is the export's own.
+pub fn scans(keys: &[pb::Key], scan: &ScanGroupsRequest) -> Result<Vec<ScanGroupsRequest>> {
+    match keys {
+        [] => Ok(vec![scan.clone()]),
+        _ => keys.iter().map(|key| scan_of(&scan.project_id, key)).collect(),
+    }
+}
+
+pub fn group_of(project: &str, key: &pb::Key) -> Result<GroupId> {
     let database = key.partition_id.as_ref().map_or("", |it| &it.database_id);
-    let (group, _) = Read::lookups(Scope::new(project, database)?, vec![key.clone()], None)?.remove(0);
+    Ok(Read::lookups(Scope::new(project, database)?, vec![key.clone()], None)?.remove(0).0)
+}
+
+fn scan_of(project: &str, key: &pb::Key) -> Result<ScanGroupsRequest> {
+    let group = group_of(project, key)?;
     let end = u128::from_be_bytes(group.0).checked_add(1);
     Ok(ScanGroupsRequest {
         start: group.0.into(),

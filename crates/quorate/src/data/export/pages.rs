@@ -5,13 +5,14 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use quorate_entity::scan::{ScanGroupsRequest, ScanGroupsResponse, position};
 
-use super::Chunk;
+use super::{Chunk, Messages};
 use crate::client::Client;
 use crate::data::tree;
 
@@ -24,11 +25,12 @@ const SLICE_BYTES: u128 = 2 << 20;
 const AWAIT_STOPPED_FOR: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
-/// Hands all entities of the groups in `range` to `take`. The end of the range is that of the `scan`.
+/// Hands all entities of the groups in `range` to `take`, but for those that the `messages` write. The end of the range is that of the `scan`.
 pub fn read(
     client: &Client,
     scan: &ScanGroupsRequest,
     range: Range<u128>,
+    messages: &Arc<Messages>,
     mut take: impl FnMut(Chunk) -> Result<()>,
 ) -> Result<()> {
     let slice = |start: u128, end: u128| ScanGroupsRequest {
@@ -38,7 +40,7 @@ pub fn read(
     };
     // Positions are hashes, so the first page shows how wide a slice should be.
     let mut bytes = 0;
-    let next = read_page(client, &slice(range.start, range.end), &mut |chunk| {
+    let next = read_page(client, &slice(range.start, range.end), messages, &mut |chunk| {
         bytes += chunk.lines.len() as u128;
         take(chunk)
     })?;
@@ -50,10 +52,11 @@ pub fn read(
             let end = start.saturating_add(width).min(range.end);
             let ((sender, chunks), client, request) =
                 (sync_channel(CHUNKS_AHEAD), client.clone(), slice(start, end));
+            let messages = messages.clone();
             slices.push_back((
                 end,
                 chunks,
-                std::thread::spawn(move || read_slice(&client, request, &sender)),
+                std::thread::spawn(move || read_slice(&client, request, &messages, &sender)),
             ));
             start = end;
         }
@@ -68,9 +71,14 @@ pub fn read(
     }
 }
 
-fn read_slice(client: &Client, mut request: ScanGroupsRequest, chunks: &SyncSender<Chunk>) -> Result<()> {
+fn read_slice(
+    client: &Client,
+    mut request: ScanGroupsRequest,
+    messages: &Messages,
+    chunks: &SyncSender<Chunk>,
+) -> Result<()> {
     let mut send = |chunk| chunks.send(chunk).map_err(|_| anyhow!("the export has ended"));
-    while let Some(next) = read_page(client, &request, &mut send)? {
+    while let Some(next) = read_page(client, &request, messages, &mut send)? {
         request.start = next.to_be_bytes().into();
     }
     Ok(())
@@ -117,7 +125,7 @@ pub fn each(
             if (stopped.is_none() && !take(&page)) || page.next.is_empty() {
                 return Ok(all_stopped);
             }
-            request.start = page.next;
+            (request.start, request.start_message) = (page.next, page.next_message);
         }
     };
     retry(scan, pass(scan.clone())?, awaited, |only, _| pass(only))
@@ -146,6 +154,7 @@ pub fn retry(
 fn read_page(
     client: &Client,
     request: &ScanGroupsRequest,
+    messages: &Messages,
     take: &mut dyn FnMut(Chunk) -> Result<()>,
 ) -> Result<Option<u128>> {
     let (page, stopped) = ask(client, request)?;
@@ -156,17 +165,12 @@ fn read_page(
             let time = if request.read_time == 0 { 0 } else { group.version };
             tree::each_batch(client, &root, tree::under(&root, &request.kind), time, |batch| {
                 waiting.extend(batch);
-                take(Chunk::of(std::mem::take(&mut waiting))?)
+                take(messages.spare(std::mem::take(&mut waiting))?)
             })?;
         }
         waiting.extend(group.entities);
     }
     let next = (!page.next.is_empty()).then(|| position(&page.next)).transpose()?;
-    take(Chunk {
-        next: next.filter(|_| stopped.is_none()),
-        stopped,
-        has_queued: page.has_queued,
-        ..Chunk::of(waiting)?
-    })?;
+    take(Chunk { next: next.filter(|_| stopped.is_none()), stopped, ..messages.spare(waiting)? })?;
     Ok(next)
 }

@@ -273,36 +273,6 @@ fn known_issue_3611_the_export_of_a_project_that_is_written_rides_out_the_restar
     );
 }
 
-/// A bookmark gives the export the time of the commit itself, which a busy sender's export gets by chance.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 4972:")]
-async fn known_issue_4972_an_export_has_the_messages_of_every_commit_that_it_has() {
-    use crate::client::{key, upsert};
-    let desk = Desk::new();
-    let (_server, client) = (desk.serve(""), desk.client("quorate-data"));
-    let credit = crate::build::send(key(&[("Debit", 1)]), upsert(key(&[("Credit", 1)])));
-    let written = client.commit(None, vec![upsert(key(&[("Debit", 1)])), credit]).await.unwrap();
-    let scan = quorate_entity::scan::ScanGroupsRequest {
-        start: vec![0; 16],
-        project_id: "test".into(),
-        with_entities: true,
-        all_databases: true,
-        all_namespaces: true,
-        ..Default::default()
-    };
-    let bookmark =
-        json!({ "scan": scan, "time": written.mutation_results[0].version, "bytes": 0, "entities": 0 });
-    std::fs::write(desk.path().join("all.resume"), bookmark.to_string()).unwrap();
-    let [then, now] =
-        [(); 2].map(|()| desk.run("quorate export --project test --output all --resume 2>&1 && cat all"));
-    assert!(
-        then.contains("Debit") && then.contains("may lack messages") != then.contains("Credit"),
-        "{then}"
-    );
-    assert!(now.contains("Credit") && !now.contains("may lack messages"), "{now}");
-    assert!(then.contains("Credit"), "known issue 4972: the debit has no credit");
-}
-
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "known issue 3120:")]
 async fn known_issue_3120_reading_a_backup_takes_less_memory_than_its_largest_group() {
