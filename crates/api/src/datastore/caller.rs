@@ -1,7 +1,7 @@
 //! Who has sent a call, and whether the node would know if they had given it up.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use quorate_protocol::RegionId;
 use quorate_route::{WRITE_LIFE, WriteLife};
@@ -22,6 +22,8 @@ pub struct Caller {
     awake: Awake,
     /// When the client's node stops the call, if that has a limit of its own.
     time_limit: Option<Instant>,
+    /// How long the call may have waited for the node to start or to run, and to judge its token.
+    pub(super) waited: Duration,
     /// When the client stops waiting, once the call has reached a node.
     deadline: Option<Instant>,
     /// The step that a gateway has sent with the call.
@@ -41,6 +43,7 @@ impl Caller {
             arrivals,
             awake: Awake::from_now(),
             time_limit: None,
+            waited: Duration::ZERO,
             deadline: None,
             errand: None,
             stamps: None,
@@ -52,6 +55,11 @@ impl Caller {
     /// The same, for a call that is stopped at this time, however long its client would wait.
     pub fn answered_by(self, time_limit: Option<Instant>) -> Caller {
         Caller { time_limit, ..self }
+    }
+
+    /// The same, for a call that may have waited so long for this node.
+    pub fn having_waited(self, waited: Duration) -> Caller {
+        Caller { waited, ..self }
     }
 
     pub(super) fn waiting_until(self, deadline: Instant) -> Caller {

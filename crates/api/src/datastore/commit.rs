@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use quorate_admission::{Class, Limit, Priority, Request};
 use quorate_entity::pb::commit_request::{Mode, TransactionSelector};
 use quorate_entity::{Commit, Committed, Fingerprint, Mutation, Outcome, ReadSet, pb};
-use quorate_node::Error;
+use quorate_node::{Error, WRITE_LIFE};
 use quorate_protocol::{GroupId, Txn, TxnId};
 use quorate_txn::spanning::Plan;
 use quorate_txn::{Fate, PATIENCE};
@@ -44,8 +44,8 @@ pub(super) enum Source {
     AdmittedTransaction,
     /// One that has not.
     NewTransaction,
-    /// A call that names no transaction.
-    SingleCall,
+    /// A call that names no transaction, and that has waited so long at this node already.
+    SingleCall(Duration),
 }
 
 /// For each group of a commit that has several, its mutations and their places in the request.
@@ -183,7 +183,7 @@ impl Call<'_> {
     ) -> Result<Outcome, Error> {
         let (router, tenant, deadline) = (self.router.clone(), self.tenant, self.deadline);
         let (caller, pass) =
-            (self.caller.clone(), self.pass.filter(|_| source == Source::SingleCall).cloned());
+            (self.caller.clone(), self.pass.filter(|_| matches!(source, Source::SingleCall(_))).cloned());
         let sends = commit.sends();
         let origin = self.origin();
         let sending = async move {
@@ -205,7 +205,10 @@ impl Call<'_> {
                 router.commit_for_client(request, true, deadline, caller.begin_write(deadline))
             };
             match source {
-                Source::SingleCall => {
+                Source::SingleCall(waited) => {
+                    // The first copy has its whole life, however long the call has waited.
+                    let patience = PATIENCE.saturating_sub(waited).max(WRITE_LIFE);
+                    let deadline = deadline.min(Instant::now() + patience);
                     commit_patiently(|deadline| send(request.clone(), deadline), pass.as_ref(), deadline)
                         .await
                 }
@@ -319,10 +322,12 @@ impl Call<'_> {
         group: GroupId,
         mutations: Vec<Mutation>,
     ) -> Result<Committed, Failure> {
+        let began = Instant::now();
         let now = self.stamp().await.map_err(Failure::certain)?;
+        let source = Source::SingleCall(self.caller.waited + began.elapsed());
         let bytes = mutations.iter().map(Mutation::size).sum();
         let commit = Commit::new(id, self.node.running_time(), now, ReadSet::default(), mutations);
-        match self.send(group, commit, bytes, Source::SingleCall).await {
+        match self.send(group, commit, bytes, source).await {
             Ok(Outcome::Forgotten) => Err(Failure::in_doubt(errors::forgotten())),
             Ok(outcome) => errors::verdict(outcome).map_err(Failure::certain),
             Err(error) if error.may_take_effect() => Err(Failure::in_doubt(errors::failed(error, ""))),
@@ -359,7 +364,7 @@ async fn commit_patiently<F: Future<Output = Result<Outcome, Error>>>(
     pass: Option<&Pass>,
     deadline: Instant,
 ) -> Result<Outcome, Error> {
-    let (deadline, mut doubt) = (deadline.min(Instant::now() + PATIENCE), None);
+    let mut doubt = None;
     loop {
         let began = Instant::now();
         let error = match send(deadline).await {

@@ -100,6 +100,11 @@ impl<B: Backend> Dispatcher<B> {
         TimeLimit::new(method, library, self.arrivals.surely_waited(), self.greeting.wait_of_call(waited))
     }
 
+    /// The earliest time at which such a call may have reached this machine.
+    fn arrival(&self, waited: Option<Duration>) -> Instant {
+        Instant::now() - self.greeting.wait_of_call(waited)
+    }
+
     async fn answer_grpc(
         &self,
         head: Head,
@@ -152,7 +157,9 @@ impl<B: Backend> Dispatcher<B> {
         let compression = Compression::of(&head, "grpc-encoding");
         drop(head);
         let allowed = pass.map(|pass| Ok((pass?, method?)));
+        let arrived = self.arrival(waited);
         let (pass, method) = self.judge(pin!(allowed), limit, &mut incoming, &charge).await?;
+        let held = arrived.elapsed();
         let mut tenant = uploader(project.as_deref(), pass.as_ref());
         charge.bill(tenant);
         let framed = body::collect(
@@ -172,7 +179,7 @@ impl<B: Backend> Dispatcher<B> {
             charge.bill(tenant);
         }
         self.credit.note_call(tenant);
-        let (caller, priority) = (self.caller(method, library, limit), self.priority());
+        let (caller, priority) = (self.caller(method, library, limit).having_waited(held), self.priority());
         // It has kilobytes, which each wrapper would otherwise copy.
         let call =
             pin!(self.call(Call { method, caller, request, pass, priority, deadline, delivery }, waited));
@@ -328,7 +335,9 @@ impl<B: Backend> Dispatcher<B> {
         charge.add(weight_of(&head))?;
         let mut limit = self.time_limit(head.uri.path(), &head.headers, waited);
         let allowed = self.guard().for_rest(&head).map(|pass| Ok((pass?, rest::parse(&head)?)));
+        let arrived = self.arrival(waited);
         let (pass, (project, method)) = self.judge(pin!(allowed), limit, &mut incoming, &charge).await?;
+        let held = arrived.elapsed();
         let tenant = uploader(Some(&project), pass.as_ref());
         charge.bill(tenant);
         let request = body::collect(
@@ -368,7 +377,7 @@ impl<B: Backend> Dispatcher<B> {
         let library = Library::of(&head.headers);
         let deadline = Instant::now() + library.time_over_http(method).unwrap_or(MAX_CALL_TIME);
         let (caller, request, priority) =
-            (self.caller(method, library, limit), request.into(), self.priority());
+            (self.caller(method, library, limit).having_waited(held), request.into(), self.priority());
         let call = self.call(Call { method, caller, request, pass, priority, deadline, delivery }, waited);
         let mut reply = limit.bound(&*self.backend, call).await?;
         if is_json {

@@ -1,6 +1,6 @@
 //! Any three regions are enough, two are not, and no crash loses an acknowledged write.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
 use prost::Message;
@@ -363,6 +363,25 @@ async fn a_snapshot_query_without_an_ancestor_does_not_go_backwards() {
         count(&client).await.inspect(|&it| assert_eq!(it, 20)).is_some()
     })
     .await;
+}
+
+/// Bug 5400. Without the fix, its ten seconds begin only when the node runs again.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_time_of_a_commit_without_an_id_includes_its_wait_for_the_node() {
+    let rig = Rig::start_with(|it| (it.regions, it.shards) = (Some(3), Some(16))).await;
+    let (client, node) = (rig.client(UsEast), || rig.name(UsEast));
+    client.mark(QUIET, 1).await.unwrap();
+    rig.inject(Fault::Pause { node: node() }).await;
+    rig.inject(dark(&rig, UsEast)).await;
+    let (began, pause) = (Instant::now(), Duration::from_millis(3500));
+    let resume = async {
+        tokio::time::sleep(pause).await;
+        rig.inject(Fault::Resume { node: node() }).await;
+    };
+    let refusal = tokio::join!(client.commit(None, vec![put_noise(1, 1, 10)]), resume).0.unwrap_err();
+    println!("after {:?}: {refusal}", began.elapsed());
+    assert_refused(&refusal);
+    assert!(began.elapsed() < Duration::from_secs(10) + pause - Duration::from_millis(500));
 }
 
 /// Bug 4701. Without the fix, every write waits for 2 s, and every read for 4.5 s.
