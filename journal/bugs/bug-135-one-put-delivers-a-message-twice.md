@@ -46,4 +46,14 @@ It remains for direct callers, and for a gateway that crashes and loses its list
 A cleaner of `/dev/shm` can delete the list under a running gateway. That now writes it out again within a quarter of a second (`list/deleted.rs`), and stands still for as long as the copy takes.
 The test is `a_copy_does_not_apply_after_a_crash_although_the_list_had_been_deleted`.
 
-A mark on a disk, by which the next gateway would know that a list is missing, lost. That gateway would have to refuse every commit of Go, Java and ndb outside a transaction for two minutes, and a container that loses its list loses the mark too.
+## A list that is lost together with its gateway
+
+`known_issue_135_a_copy_does_not_apply_after_a_gateway_has_crashed_and_lost_its_list` shows what is left, and is expected to fail.
+
+**A mark on a disk was built, and lost.** In [the patch](bug-135-a-mark-on-a-disk.patch), a gateway leaves a file in the temporary folder until it stops in order. One that finds this boot's mark and no list doubts every commit of Go, Java and ndb outside a transaction, for two minutes.
+It cannot do less, since the mark does not say which commits were sent. In that test it refused a commit that nobody had sent before, and told it that it might have been written.
+
+The mark is also needless wherever it works. It needs a place that outlives the gateway, and `--list` can name a file in that same place. That refuses only the equal commits, and needs no sync, since the kernel keeps the file's pages.
+The tests of the gateway keep their lists in the temporary folder in just that way. A pod's new container keeps no file but its volumes, and the chart puts the list in one.
+
+**A list that outlasts a reboot was not built.** A gateway listens only on loopback, so a reboot also ends every library that could send a copy. Only a tunnel from another machine would gain from it, and each commit would have to wait for a sync.

@@ -28,14 +28,14 @@ It also found that two thirds of the random seeds run with `closes_times` off.
 
 - A transaction that queries without an ancestor and writes took 615 ms at `d8a6ed7f` and at `5b5b04c9`, against 446 at `7543ba6f`.
 - A record had 49 queries at a `read_time` that were told that no region has the state. Nine succeeded later. Perhaps each region had copied another group.
-- Commits without an id took over 12 s at a node that had just rebooted. Its start may not count towards their time.
+- Commits without an id took over 12 s at a node that had just rebooted. That was bug 5400.
 - `cluster replace` once retired a group's only sound copy, while the others had bad blocks that nobody had found.
 - `import` takes the last of two properties with one name (bug 5340).
 - After a rollback and a new upgrade, `backup wait` omitted a gap that `verify` listed (bug 5342).
 - A store's secret stays in the vote logs after `backup stop`, until they are trimmed (bug 5343).
 - An export's bookmark does not record `--no-wait` or `--group-by-group` (bug 5341).
 - With three regions and a cut link, `status` may say "Healthy".
-- By reading, Java's own cancellation over gRPC gets its equal commits refused for two minutes.
+- By reading, Java's own cancellation over gRPC gets its equal commits refused for two minutes. That is bug 5401.
 
 ## Runs that failed
 

@@ -44,4 +44,4 @@ And a copy that comes over two minutes after its connection has ended is taken f
 
 **Java's own cancellation.** Over HTTP, an interrupted thread still reads its answer, so equal commits apply (`test_javas_equal_commits_all_apply_after_its_own_cancellations`, with Java 17).
 Over gRPC, a cancelled `Context` would look like a time-out, and equal commits would be refused for two minutes. To trust a cancellation that comes long before the deadline would be wrong, since the deadline is relative, and the request may have been held up.
-That is from reading. Version 2.37.0 did not call a gateway over gRPC at all: given a loopback host and no credentials, it looked up Google's address instead.
+That is [bug 5401](../bugs/bug-5401-javas-cancellation-blocks-its-equal-commits.md), which a client in Java's name shows. Version 2.37.0 did not call a gateway over gRPC at all: given a loopback host and no credentials, it looked up Google's address instead.

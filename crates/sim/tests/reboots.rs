@@ -15,3 +15,14 @@ fn known_issue_3066_the_groups_of_a_leader_that_reboots_are_read_without_a_slot_
     let fences = played.matches("slot 2: ").count();
     assert!(fences <= 1, "known issue 3066: eight reads take {fences} slots");
 }
+
+#[test]
+#[should_panic(expected = "known issue 5402:")]
+fn known_issue_5402_a_node_that_starts_in_a_dark_region_knows_within_a_second_that_it_is_cut_off() {
+    let knows_after = |millis| {
+        let script = format!("cluster\ncrash a\nisolate a\nstart a\nrun {millis}\ncut_off a\n---\n");
+        Script::play(&script).unwrap().contains("cut off: a")
+    };
+    assert!(knows_after(6000));
+    assert!(knows_after(1000), "known issue 5402: it still waits for its peers");
+}

@@ -193,6 +193,26 @@ async fn a_copy_does_not_apply_after_a_crash_although_the_list_had_been_deleted(
     Client::new(&scene.endpoint).rollback(transaction).await.unwrap();
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue 135:")]
+async fn known_issue_135_a_copy_does_not_apply_after_a_gateway_has_crashed_and_lost_its_list() {
+    let mut scene = Scene::new().await;
+    let program = Program::new(&scene.endpoint, GO);
+    program.count(1).await.unwrap();
+    scene.behind.pass_answers(false);
+    let _first = scene.apply(&program, 1, &[]).await;
+    scene.signal(SIGKILL);
+    scene.gateway.wait().await.unwrap();
+    std::fs::remove_file(scene.rig.demo.dir().join("list")).unwrap();
+    scene.behind.pass_answers(true);
+    (scene.gateway, scene.endpoint) = start_ready(scene.rig.demo.dir(), &scene.flags).await;
+    let program = Program::new(&scene.endpoint, GO);
+    let [copy, other] = [program.count(1).await, program.count(2).await];
+    drop(scene);
+    other.expect("a commit that is no copy must not be refused");
+    assert!(copy.is_err(), "known issue 135: it has applied twice");
+}
+
 /// Bug 4174.
 #[tokio::test]
 async fn a_paused_application_finds_its_answer_after_the_gateway_has_stopped() {
@@ -267,6 +287,26 @@ async fn equal_commits_apply_side_by_side_and_after_their_programs_own_cancellat
         drop(program);
         Program::new(&scene.endpoint, library).count(tally).await.unwrap();
         assert_eq!(scene.count(tally).await, 3);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 5401:")]
+async fn known_issue_5401_javas_equal_commit_applies_after_its_own_cancellation_over_grpc() {
+    let scene = Scene::new().await;
+    let program = Program::new(&scene.endpoint, JAVA);
+    program.count(1).await.unwrap();
+    scene.behind.pass_answers(false);
+    let call = scene.apply(&program, 1, &[]).await;
+    call.abort();
+    assert!(call.await.unwrap_err().is_cancelled());
+    sleep(MOMENT).await;
+    scene.behind.pass_answers(true);
+    let told = program.count(1).await;
+    drop(scene);
+    if told.is_err() {
+        assert_taken_for_a_copy(told);
+        panic!("known issue 5401: it is taken for a copy");
     }
 }
 
