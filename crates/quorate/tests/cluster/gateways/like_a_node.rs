@@ -47,6 +47,33 @@ async fn snapshot_reads_through_one_gateway_never_go_backwards() {
     assert_eq!(insist(async || gateway.count_as(Eventual, 1).await).await, 2);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 5231:")]
+async fn known_issue_5231_a_gateway_shows_an_unchanged_group_again_when_its_node_and_the_majority_are_lost() {
+    let rig = three_regions(|_| {}).await;
+    let flags =
+        format!("--nodes {},{} --region us-east", rig.node(UsEast).endpoint, rig.node(UsWest).endpoint);
+    let (child, endpoint) = start_ready(rig.demo.dir(), &flags).await;
+    let (gateway, east, west) = (Client::new(&endpoint), rig.client(UsEast), rig.client(UsWest));
+    for tally in [1, 2] {
+        insist(async || east.commit(None, vec![set("Tally", tally, 1)]).await).await;
+        let is_shown = async || west.count_as(Eventual, tally).await.is_ok_and(|it| it == 1);
+        eventually("the count is shown", is_shown).await;
+    }
+    rig.inject(Fault::Dark { region: UsWest }).await;
+    // A write that the dark region lacks shows that the gateway is using another.
+    insist(async || east.commit(None, vec![set("Tally", 3, 1)]).await).await;
+    eventually("the gateway shows it", async || gateway.count_as(Eventual, 3).await.is_ok_and(|it| it == 1))
+        .await;
+    assert_eq!(insist(async || gateway.count_as(Eventual, 1).await).await, 1);
+    to_nodes(&rig, &[UsEast, UsCentral], |node| Fault::Kill { node }).await;
+    assert_eq!(insist(async || gateway.count_as(Eventual, 2).await).await, 1);
+    assert_eq!(insist(async || west.count_as(Eventual, 1).await).await, 1);
+    let again = gateway.count_as(Eventual, 1).await;
+    drop((child, rig));
+    again.expect("known issue 5231: it is refused");
+}
+
 /// Bug 4880.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn narrow_and_wide_snapshot_reads_of_the_same_replicas_go_on_without_a_majority() {
