@@ -3,11 +3,13 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"net/mail"
 	"strings"
 
 	"cloud.google.com/go/datastore"
+	"github.com/emersion/go-imap/v2"
 	"golang.org/x/crypto/bcrypt"
 )
 
@@ -16,7 +18,7 @@ type user struct {
 	PasswordHash []byte       `datastore:",noindex"`
 	Folders      []folderName `datastore:",noindex"`
 	Subscribed   []string     `datastore:",noindex"`
-	LastValidity int64        `datastore:",noindex"`
+	LastValidity int64        `datastore:",noindex"` // Only older servers raise it.
 }
 
 // An account is the way to one user's group.
@@ -27,7 +29,8 @@ type account struct {
 }
 
 var (
-	errNoUser   = errors.New("no such user")
+	errNoUser   = refusal(imap.ResponseCodeUnavailable, "The mailbox is not there at present")
+	errAway     = errors.New("the user has been deleted, and may be put back")
 	errBadLogin = errors.New("wrong address or password")
 )
 
@@ -42,7 +45,9 @@ func (a account) hasValidAddress() bool {
 
 func (u *user) load(tx *txn, root *datastore.Key) error {
 	*u = user{}
-	if err := tx.Get(root, u); err != nil {
+	if err := tx.Get(root, u); err == datastore.ErrNoSuchEntity {
+		return errNoUser
+	} else if err != nil {
 		return err
 	}
 	return u.matchFolders(tx, root)
@@ -53,25 +58,28 @@ func (a account) user() (u user, err error) {
 		return u, errNoUser
 	}
 	err = a.read(func(tx *txn) error { return u.load(tx, a.root) })
-	if err == datastore.ErrNoSuchEntity {
-		err = errNoUser
-	}
 	return u, err
 }
 
-// checkExists may trust an old answer, because no user is ever deleted.
-func (a account) checkExists() (err error) {
-	if !a.hasValidAddress() || peek[user](a.store, a.root) == nil {
-		_, err = a.user()
+// checkExists may trust an old answer, because a user is deleted only to be put back. The inbox's ledger stays meanwhile.
+func (a account) checkExists() error {
+	if !a.hasValidAddress() {
+		return errNoUser
+	} else if peek[user](a.store, a.root) != nil {
+		return nil
+	} else if _, err := a.user(); err != errNoUser {
+		return err
+	} else if l, err := a.ledger(a.inbox()); err != nil || len(l.stored) > 0 {
+		return cmp.Or(err, errAway)
 	}
-	return err
+	return errNoUser
 }
 
-// editUser changes the root entity in a transaction, and creates it if need be.
+// editUser changes the root entity in a transaction.
 func (a account) editUser(edit func(*txn, *user) error) error {
 	return a.transact(func(tx *txn) error {
 		var u user
-		if err := u.load(tx, a.root); err != nil && err != datastore.ErrNoSuchEntity {
+		if err := u.load(tx, a.root); err != nil {
 			return err
 		}
 		err := edit(tx, &u)
@@ -89,14 +97,27 @@ func (a account) register(password string) error {
 	if err != nil {
 		return err
 	}
-	return a.editUser(func(tx *txn, u *user) error {
-		u.PasswordHash = hash
-		if len(u.Folders) > 0 {
-			return nil
+	var lacksInbox bool
+	err = a.transact(func(tx *txn) error {
+		var u user
+		if err := u.load(tx, a.root); err == errNoUser {
+			u.Folders, u.Subscribed = []folderName{{inbox, a.inbox()}}, []string{inbox}
+		} else if err != nil {
+			return err
 		}
-		u.Subscribed = []string{inbox}
-		return u.addFolder(tx, inbox, a.inbox())
+		u.PasswordHash = hash
+		tx.put(a.root, &u)
+		err := tx.Get(a.inbox(), new(folder))
+		if lacksInbox = err == datastore.ErrNoSuchEntity; !lacksInbox {
+			return err
+		}
+		tx.putDated(a.inbox(), &folder{FirstName: inbox})
+		return nil
 	})
+	if err == nil && lacksInbox {
+		a.begin(a.inbox())
+	}
+	return err
 }
 
 func (a account) checkPassword(password string) error {

@@ -76,7 +76,11 @@ func (a account) folderKey(name string, ifMissing error) (*datastore.Key, error)
 
 func (a account) create(name string) (*datastore.Key, error) {
 	key := datastore.NameKey("Folder", rand.Text(), a.root)
-	return key, a.editUser(func(tx *txn, u *user) error { return u.addFolder(tx, name, key) })
+	err := a.editUser(func(tx *txn, u *user) error { return u.addFolder(tx, name, key) })
+	if err == nil {
+		a.begin(key)
+	}
+	return key, err
 }
 
 func (a account) Create(name string, _ *imap.CreateOptions) error {

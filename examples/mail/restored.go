@@ -4,11 +4,12 @@
 package main
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"log"
 	"maps"
-	mathrand "math/rand/v2"
 	"slices"
 	"time"
 
@@ -25,16 +26,23 @@ const renewalsInARow = 5
 func (a account) withLedger(folderKey *datastore.Key, work func() error) error {
 	err := work()
 	for n := 0; n < renewalsInARow && err == errNoLedger; n++ {
-		if err = a.renew(folderKey); err == nil || err == errNoLedger || err == datastore.ErrNoSuchEntity {
+		if err = a.renew(folderKey, false); err == nil || err == errNoLedger || err == datastore.ErrNoSuchEntity {
 			err = work()
 		}
 	}
 	return err
 }
 
+// begin gives a folder that has just been made its ledger. Only now is it certain that no UID has been given.
+func (a account) begin(folderKey *datastore.Key) {
+	if err := a.renew(folderKey, true); err != nil {
+		log.Print("a new folder gets its ledger later: ", err)
+	}
+}
+
 // renew begins a ledger with a new UIDVALIDITY, unless another session has just done so.
-func (a account) renew(folderKey *datastore.Key) error {
-	first, err := a.firstPage(folderKey)
+func (a account) renew(folderKey *datastore.Key, isNew bool) error {
+	first, err := a.firstPage(folderKey, isNew)
 	if err == nil { // The first page too needs one that it replaces.
 		err = a.transact(func(tx *txn) error {
 			tx.put(datastore.NameKey("Page", "-"+rand.Text(), ledgerKey(folderKey)), &page{})
@@ -54,16 +62,22 @@ func (a account) renew(folderKey *datastore.Key) error {
 	return err
 }
 
-// mbsync overlooks a new UIDVALIDITY if it finds most of its mail under the same UIDs. That is welcome in the folder
-// of a server that kept no ledger. After a restore it would then miss mail, so firstPage chooses quite other UIDs.
-func (a account) firstPage(folderKey *datastore.Key) (p page, err error) {
+// firstPage chooses a new ledger's UIDVALIDITY and UIDs. mbsync overlooks a new UIDVALIDITY if it finds most of its mail
+// under the same UIDs, or has none, and then asks only for higher ones. So all messages get UIDs above those that
+// may have been given. Only the folder of a server that kept no ledger keeps its old ones, so that mbsync goes on.
+func (a account) firstPage(folderKey *datastore.Key, isNew bool) (p page, err error) {
+	l, err := a.ledger(folderKey)
+	if err != nil {
+		return p, err
+	}
+	var u user
 	var f folder
 	err = a.read(func(tx *txn) error {
-		if err := tx.Get(folderKey, &f); err != nil {
+		if err := cmp.Or(tx.Get(a.root, &u), tx.Get(folderKey, &f)); err != nil {
 			return err
 		}
 		keys, err := tx.query(datastore.NewQuery("Message").Ancestor(folderKey).KeysOnly(), nil)
-		p.FirstUID = max(1, f.NextUID)
+		p.FirstUID = max(1, f.NextUID, l.Bound)
 		for _, key := range keys {
 			p.FirstUID = max(p.FirstUID, key.ID+1)
 		}
@@ -72,19 +86,46 @@ func (a account) firstPage(folderKey *datastore.Key) (p page, err error) {
 	if err != nil {
 		return p, err
 	} else if f.Follows != 0 {
-		p.FirstUID = 1<<24 + mathrand.Int64N(1<<30)
-		p.Gone = pack(imap.UIDSet{{Start: 1, Stop: imap.UID(p.FirstUID - 1)}})
 		time.Sleep(time.Second) // The clock must pass the UIDVALIDITY of any ledger that was lost.
 	}
+	began := max(f.Validity, l.Validity)
+	p.Validity, err = a.newValidity(max(u.LastValidity, began))
+	if !isNew || began != 0 {
+		// Each second counts too, so that a state which is restored again gets higher UIDs again.
+		p.FirstUID += lostUIDs + max(0, p.Validity-max(began, firstSecond))
+	}
+	if f.Follows != 0 {
+		p.FirstUID = 2 + (p.FirstUID-2)%highestFirstUID
+		p.Gone = pack(imap.UIDSet{{Start: 1, Stop: imap.UID(p.FirstUID - 1)}})
+	}
+	return p, err
+}
+
+const (
+	lostUIDs        = 1 << 16       // So many may have been given in the time that a restore has lost.
+	firstSecond     = 1_767_225_600 // No ledger is older than 2026.
+	highestFirstUID = 1 << 31       // A UID has 32 bits, so after 68 years they begin again.
+)
+
+// newValidity returns a UIDVALIDITY that none of the user's folders has had. They can run ahead of the clock,
+// so the last one is kept outside the mailbox, and in a key, which no import overwrites.
+func (a account) newValidity(above int64) (validity int64, err error) {
+	root := datastore.NameKey("Ledger", a.root.Name, nil)
 	err = a.transact(func(tx *txn) error {
-		var u user
-		err := tx.Get(a.root, &u)
-		p.Validity = max(u.LastValidity+1, f.Validity+1, time.Now().Unix())
-		u.LastValidity = p.Validity
-		tx.put(a.root, &u)
+		if _, err := lookup[struct{}](tx, []*datastore.Key{root}); err != nil { // Rivals take turns at this entity.
+			return err
+		}
+		keys, err := tx.query(datastore.NewQuery("Validity").Ancestor(root).KeysOnly(), nil)
+		validity = max(above+1, time.Now().Unix())
+		for _, key := range keys {
+			validity = max(validity, key.ID+1)
+		}
+		tx.delete(keys...)
+		tx.put(datastore.IDKey("Validity", validity, root), &struct{}{})
+		tx.put(root, &struct{}{})
 		return err
 	})
-	return p, err
+	return validity, err
 }
 
 // withBytes leaves out the messages that lack a chunk. They are not deleted, since an import may yet bring that.
@@ -150,7 +191,8 @@ func (c *changes) gone(l *ledger, next int64) (gone imap.UIDSet) {
 	return gone
 }
 
-// matchFolders makes the user's names fit the folders that exist. Only one side may have been put back.
+// matchFolders names the folders that have been put back without their names. A name without its folder
+// stays taken, since an import may yet bring that.
 func (u *user) matchFolders(tx *txn, root *datastore.Key) error {
 	keys, err := tx.query(datastore.NewQuery("Folder").Ancestor(root).KeysOnly(), nil)
 	if err != nil {
@@ -160,7 +202,6 @@ func (u *user) matchFolders(tx *txn, root *datastore.Key) error {
 	for _, key := range keys {
 		unnamed[key.Name] = true
 	}
-	u.Folders = slices.DeleteFunc(u.Folders, func(f folderName) bool { return !unnamed[f.Folder.Name] })
 	for _, f := range u.Folders {
 		delete(unnamed, f.Folder.Name)
 	}

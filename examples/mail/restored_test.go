@@ -343,10 +343,12 @@ func TestAFolderWithoutALedgerKeepsItsUIDs(t *testing.T) {
 	m := &message{Body: datastore.NameKey("Body", "old", a.root), Size: len(note), Date: time.Now()}
 	keys := []*datastore.Key{a.inbox(), datastore.IDKey("Message", 5, a.inbox()), m.chunkKeys(everything)[0]}
 	must(db.client.PutMulti(t.Context(), keys, []any{&struct{ Validity, NextUID int64 }{7, 9}, m, &chunk{[]byte(note)}}))
-	c := login(t, usEast, address)
-	c.has(appending(inbox, note), " 9] APPEND")
+	operate(t, "delete", "--project", demoProject, "--recursive", `Ledger/"`+address+`:INBOX"`)
+	uid, c := must(a.append(a.inbox(), newMessage(time.Now()), []byte(note))).UID, login(t, usEast, address)
 	c.has("SELECT INBOX", "t OK")
-	c.is("UID SEARCH BODY hello", "* SEARCH 5 9")
+	if c.is("UID SEARCH BODY hello", fmt.Sprint("* SEARCH 5 ", uid)); uid < 9 {
+		t.Error("its UID is", uid)
+	}
 }
 
 // Bug 4277. All that the server has written seems two minutes older than its version, as after a clock was set back.

@@ -88,6 +88,8 @@ func reply(err error) error {
 		return nil
 	case errBadLogin:
 		return smtp.ErrAuthFailed
+	case errAway:
+		return &smtp.SMTPError{Code: 451, EnhancedCode: smtp.EnhancedCode{4, 2, 1}, Message: "The mailbox is not there at present. Try again later"}
 	case errNoUser:
 		return &smtp.SMTPError{Code: 550, EnhancedCode: smtp.EnhancedCode{5, 1, 1}, Message: "No such user here, and no mail is relayed"}
 	}

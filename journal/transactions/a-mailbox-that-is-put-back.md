@@ -19,7 +19,7 @@ which is once in 1,000 UIDs, and after each removal. No transaction has both gro
   A restored cluster has no record of deletions, a salvaged one refuses the query, and another cluster that imports the page never made the deletion. The folder then gets a new UIDVALIDITY.
 - **A message's key has its UIDVALIDITY,** so an import never replaces other mail.
 
-mbsync goes on after a new UIDVALIDITY if it finds most Message-IDs under their old UIDs, and would then miss mail. So a new ledger gives all messages other UIDs, from a random start, and mbsync stops with its copies intact.
+mbsync goes on after a new UIDVALIDITY if it finds most Message-IDs under their old UIDs, and would then miss mail. So a new ledger gives all messages other UIDs, and mbsync stops with its copies intact. They start above the old ledger's bound, by 65,536 and one for each second of its age. A random start was wrong ([bug 5261](../bugs/bug-5261-mbsync-fetches-nothing-after-a-second-restore.md)).
 A folder of `729cc945` has no ledger, and nothing tells whether it has been put back. It gets a new UIDVALIDITY too, but keeps its UIDs. mbsync 1.4.4 went on by itself after such an upgrade.
 
 | Option that lost | Why |
@@ -33,7 +33,7 @@ A folder of `729cc945` has no ledger, and nothing tells whether it has been put 
 ## What remains
 
 - A single node that is started from an older copy of its folder does not know that, so the server cannot either. Nor can it see a salvage that the store itself misses (bug 3055).
-- A new UIDVALIDITY comes from the clock. It could equal a lost one only if that was ahead of the clock, or if two clusters make the same user in the same second.
+- A new UIDVALIDITY comes from the clock. It could equal a lost one only if that was still ahead of the clock after a whole cluster was restored, or if two clusters make the same user in the same second.
 - A folder that is renamed to a deleted one's name may have a lower UIDVALIDITY than that had. It does differ. Raising it would make every rename a new download.
 - `SEARCH SMALLER 0` matches everything, since go-imap passes it on as no criterion.
 
