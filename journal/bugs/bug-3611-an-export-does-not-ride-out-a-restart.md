@@ -15,5 +15,8 @@ A single node loses its history too. So `delete --recursive` now lists all keys 
 If others wrote both to what had been read and to the rest, a single node's restart still failed the command. So a command that is bound to no time now holds up to 32 MB of a group back, and reads it again, twice at most.
 That covers the export of one key, `--group-by-group`, `delete --recursive` and `restore`. Such a group's first line comes only once its last batch has. The test is `the_export_of_a_key_reads_it_again_if_a_single_node_has_lost_its_state`.
 
-**What remains.** An export of several groups needs their states at one time, which the restart has lost (3068). And lines beyond those 32 MB cannot be taken back. A temporary file without a limit would fail exports that work today.
+An export of several groups needs their states at one time, which the restart has lost (3068). It now begins again at a later time, twice at most, if its file has up to 32 MB or its pipe has got nothing.
+The test is `the_export_of_a_project_to_a_file_begins_again_if_a_single_node_has_lost_its_time`.
+
+**What remains.** Lines that a pipe has got cannot be taken back. A larger or resumed file could be, but that would destroy hours of work, with which `--resume --group-by-group` can go on. Only history that outlasts a restart (3068) would mend those. A temporary file without a limit would fail exports that work today.
 The command says so, and can be run again. The test is `known_issue_3611_the_export_of_a_project_that_is_written_rides_out_the_restart_of_a_single_node`.

@@ -20,8 +20,8 @@ use crate::output::say;
 
 const MAX_LIST_IN_MEMORY: usize = 32 << 20;
 /// So much of a group is held back until it is whole, so that it can be read again.
-const MAX_HELD_BYTES: usize = 32 << 20;
-const MAX_READINGS: u32 = 3;
+pub const MAX_HELD_BYTES: usize = 32 << 20;
+pub const MAX_READINGS: u32 = 3;
 
 /// Refuses a key that ends with a kind.
 pub fn check_complete(key: &pb::Key) -> Result<()> {

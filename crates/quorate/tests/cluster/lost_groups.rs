@@ -27,8 +27,15 @@ pub fn files(folder: &Path, part: &str) -> Vec<PathBuf> {
 
 /// Writes the groups `Idle/1` and `Sound/1` to `Sound/20`, and starts the server again with bad blocks in two of the first's five parts.
 pub async fn lose_a_group(folder: &Path, server: Server) -> Server {
-    let (client, lost) =
-        (Client::new(&server.address), [2, 4].map(|part| key(&[("Idle", 1), ("Part", part)])).to_vec());
+    let lost = [2, 4].map(|part| key(&[("Idle", 1), ("Part", part)])).to_vec();
+    let server = spoil(folder, server, lost.clone()).await;
+    Client::new(&server.address).lookup(STRONG, lost).await.map(drop).unwrap_err();
+    server
+}
+
+/// The same for other parts, which the restarted node has not read yet.
+async fn spoil(folder: &Path, server: Server, lost: Vec<pb::Key>) -> Server {
+    let client = Client::new(&server.address);
     for mutation in
         (1..=5).map(|part| put_noise(1, part, 20_000)).chain((1..=20).map(|id| set("Sound", id, 1)))
     {
@@ -55,9 +62,7 @@ pub async fn lose_a_group(folder: &Path, server: Server) -> Server {
     .await;
     // A node deletes its old logs within 80 minutes. Until then it could make the group again.
     files(folder, ".old").iter().for_each(|log| fs::remove_file(log).unwrap());
-    let server = Server::start(folder, &[]);
-    Client::new(&server.address).lookup(STRONG, lost).await.map(drop).unwrap_err();
-    server
+    Server::start(folder, &[])
 }
 
 const GIVE_UP: &str = "diverged give-up Idle/1 --project test";
@@ -139,6 +144,21 @@ async fn an_export_names_a_lost_group_and_ends_once_that_is_given_up() {
     eventually("it is written", async || quorate(folder, "put Idle/1/Part/2 --project test").is_ok()).await;
     assert!(quorate(folder, &format!("{GIVE_UP} --accept-data-loss")).unwrap_err().contains("not lost"));
     assert_eq!(insist(async || count(&server.address, "test", "Part").await).await, 1);
+}
+
+/// Bug 5282. The scan leaves such a group to queries, so it is one of those that meets the bad block.
+#[tokio::test]
+async fn an_export_that_finds_a_large_group_lost_writes_all_others() {
+    let folder = TempDir::new().unwrap();
+    let (folder, server) = (folder.path(), Server::start(folder.path(), &[]));
+    let client = Client::new(&server.address);
+    for part in 6..=40 {
+        insist(async || client.commit(None, vec![put_noise(1, part, 200_000)]).await).await;
+    }
+    let _server = spoil(folder, server, vec![key(&[("Idle", 1), ("Part", 39)])]).await;
+    let complaint = quorate(folder, "export --project test --output all").unwrap_err();
+    let written = fs::read_to_string(folder.join("all.partial")).unwrap_or_default();
+    assert_eq!(written.matches("Sound").count(), 20, "{complaint}");
 }
 
 #[tokio::test]

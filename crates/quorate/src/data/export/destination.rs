@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Chunk, Messages};
 use crate::data::progress::{Progress, count};
+use crate::data::tree::MAX_HELD_BYTES;
 use crate::output::remark;
 
 const PARTIAL: &str = "partial";
@@ -25,6 +26,7 @@ pub struct Destination {
     written: Bookmark,
     /// When the bookmark was last saved or loaded.
     saved: Option<Instant>,
+    is_resumed: bool,
     can_resume: bool,
 }
 
@@ -66,7 +68,14 @@ impl Destination {
         let written = Bookmark { scan: scan.clone(), no_wait, group_by_group, ..Bookmark::default() };
         let Some(path) = output.filter(|&path| path != "-" && path != "/dev/stdout") else {
             let file = io::stdout().as_fd().try_clone_to_owned()?.into();
-            return Ok(Destination { file, path: None, written, saved: None, can_resume: true });
+            return Ok(Destination {
+                file,
+                path: None,
+                written,
+                saved: None,
+                is_resumed: false,
+                can_resume: true,
+            });
         };
         Destination::open_file(path, written, resume)
             .with_context(|| format!("cannot write {}", path.display()))
@@ -80,6 +89,7 @@ impl Destination {
                 path: None,
                 written: new,
                 saved: None,
+                is_resumed: false,
                 can_resume: true,
             });
         }
@@ -114,7 +124,14 @@ impl Destination {
             (new, None)
         };
         file.set_len(written.bytes)?;
-        Ok(Destination { file, path: Some(path), written, saved, can_resume: true })
+        Ok(Destination {
+            file,
+            path: Some(path),
+            written,
+            saved,
+            is_resumed: saved.is_some(),
+            can_resume: true,
+        })
     }
 
     /// The time of the export that this one goes on with, or else the one that `find` gives.
@@ -144,7 +161,24 @@ impl Destination {
         self.written.messages.clone().unwrap_or_default()
     }
 
-    /// What follows may lack messages, so no later run may take it for a part of a whole export. An earlier run's bookmark stays.
+    /// Takes back all that has been written, so that a later time can be taken. It refuses if that has left this process, is an
+    /// earlier run's, or is so much that the user may rather go on without a time.
+    pub fn begin_again(&mut self) -> Result<bool> {
+        let most = if self.path.is_some() { MAX_HELD_BYTES as u64 } else { 0 };
+        if self.is_resumed || self.written.bytes > most {
+            return Ok(false);
+        }
+        if let Some(path) = &self.path {
+            remove(&path.with_added_extension(BOOKMARK))?;
+            self.file.set_len(0)?;
+        }
+        let Bookmark { scan, no_wait, group_by_group, .. } = std::mem::take(&mut self.written);
+        (self.written, self.saved) =
+            (Bookmark { scan, no_wait, group_by_group, ..Bookmark::default() }, None);
+        Ok(true)
+    }
+
+    /// What follows may lack messages or a group, so no later run may take it for a part of a whole export. An earlier run's bookmark stays.
     pub fn forbid_resuming(&mut self) {
         self.can_resume = false;
     }

@@ -67,6 +67,8 @@ pub struct Chunk {
     next: Option<u128>,
     /// The position of a group that is left out here, since it is stopped.
     stopped: Option<u128>,
+    /// Why a large group, of which earlier chunks may have a part, could not be read to its end.
+    broken: Option<anyhow::Error>,
 }
 
 impl Chunk {
@@ -94,13 +96,13 @@ pub fn run(Args { keys, output, resume, no_wait, group_by_group, selection, comm
         Destination::open(output.as_deref(), &scan, Flags { no_wait, group_by_group }, resume)?;
     let arrived = if no_wait { Ok(Vec::new()) } else { await_messages(&client, &common.project) };
     let mut uncovered = arrived.as_ref().cloned().unwrap_or_default();
-    let may_pass = |error: &anyhow::Error| error.downcast_ref().is_some_and(quorate_api::RpcStatus::may_pass);
     // A stopped sender or receiver must not keep all other groups from being written.
     let (proceeding, mut arrived) = match arrived {
         Err(error) if !may_pass(&error) => (Err(error), Ok(())),
         arrived => (Ok(()), arrived.and_then(|senders| check_none_stopped(&senders))),
     };
-    let exported = proceeding.and_then(|()| {
+    let mut export = |destination: &mut Destination| {
+        scan.read_time = 0;
         if group_by_group {
             destination.give_up_time();
         } else {
@@ -117,14 +119,26 @@ pub fn run(Args { keys, output, resume, no_wait, group_by_group, selection, comm
             destination.forbid_resuming();
         }
         match keys.is_empty() {
-            true => export_groups(&client, scan, &uncovered, &mut destination)?,
-            false => export_keys(&client, &keys, &scan, &mut destination)?,
+            true => export_groups(&client, &scan, &uncovered, destination),
+            false => export_keys(&client, &keys, &scan, destination),
         }
+    };
+    let has_lost_its_time = |error: &anyhow::Error| format!("{error:#}").contains("read_time");
+    let exported = proceeding.and_then(|()| {
+        for _ in 1..tree::MAX_READINGS {
+            match export(&mut destination) {
+                Err(error) if has_lost_its_time(&error) && destination.begin_again()? => {}
+                ended => return ended,
+            }
+        }
+        export(&mut destination)
+    });
+    let exported = exported.and_then(|()| {
         arrived.context("it may lack queued messages (--no-wait goes without them)")?;
         check_none_stopped(&uncovered)
             .context("it may lack the last writes of groups that were stopped as it began")
     });
-    let exported = exported.map_err(|error| match format!("{error:#}").contains("read_time") {
+    let exported = exported.map_err(|error| match has_lost_its_time(&error) {
         true => error.context("the export's time can no longer be read (--group-by-group goes without one)"),
         false => error,
     });
@@ -137,6 +151,10 @@ pub fn run(Args { keys, output, resume, no_wait, group_by_group, selection, comm
         Err(error) => return Err(error.context(destination.abandon())),
     }
     Ok(())
+}
+
+fn may_pass(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(quorate_api::RpcStatus::may_pass)
 }
 
 fn find_time(
@@ -182,7 +200,7 @@ fn export_keys(
 
 fn export_groups(
     client: &Client,
-    scan: ScanGroupsRequest,
+    scan: &ScanGroupsRequest,
     awaited: &[u128],
     destination: &mut Destination,
 ) -> Result<()> {
@@ -190,23 +208,35 @@ fn export_groups(
         (position(&scan.start)?, if scan.end.is_empty() { u128::MAX } else { position(&scan.end)? });
     let (mut progress, mut reached) = (Progress::new(), destination.resumes_at().unwrap_or(start));
     let (mut stopped, messages) = (Vec::new(), Arc::new(destination.messages()));
-    pages::read(client, &scan, reached..end, &messages, |mut chunk| {
+    let mut broken = Vec::new();
+    pages::read(client, scan, reached..end, &messages, |mut chunk| {
         reached = chunk.next.unwrap_or(reached);
+        if let Some(why) = chunk.broken.take() {
+            broken.push(why);
+            destination.forbid_resuming();
+        }
         // An export that is resumed must begin at the first group that was left out.
         chunk.next = chunk.stopped.or(chunk.next).filter(|_| stopped.is_empty());
         stopped.extend(chunk.stopped);
         destination.write(&chunk, &mut progress, Some((reached - start) as f64 / (end - start) as f64))
     })?;
-    let stopped = pages::retry(&scan, stopped, awaited, |only, range| {
+    let stopped = pages::retry(scan, stopped, awaited, |only, range| {
         let mut stopped = Vec::new();
-        pages::read(client, &only, range, &messages, |chunk| {
+        pages::read(client, &only, range, &messages, |mut chunk| {
             stopped.extend(chunk.stopped);
+            broken.extend(chunk.broken.take());
             destination.write(&Chunk { next: None, ..chunk }, &mut progress, None)
         })?;
         Ok(stopped)
     })?;
     destination.write(&messages.written(), &mut progress, None)?;
-    check_none_stopped(&stopped).context("some groups are left out, and all others are written")
+    let why = broken
+        .iter()
+        .chain(&check_none_stopped(&stopped).err())
+        .map(|it| format!("{it:#}"))
+        .collect::<Vec<_>>();
+    ensure!(why.is_empty(), "some groups are left out, and all others are written: {}", why.join("; "));
+    Ok(())
 }
 
 fn check_none_stopped(stopped: &[u128]) -> Result<()> {

@@ -163,10 +163,16 @@ fn read_page(
         if group.entities.is_empty() {
             let root = group.root.context("the node has listed a group without its key")?;
             let time = if request.read_time == 0 { 0 } else { group.version };
-            tree::each_batch(client, &root, tree::under(&root, &request.kind), time, |batch| {
+            let read = tree::each_batch(client, &root, tree::under(&root, &request.kind), time, |batch| {
                 waiting.extend(batch);
                 take(messages.spare(std::mem::take(&mut waiting))?)
-            })?;
+            });
+            match read {
+                Err(error) if super::may_pass(&error) => {
+                    take(Chunk { broken: Some(error), ..Chunk::default() })?
+                }
+                read => _ = read?,
+            }
         }
         waiting.extend(group.entities);
     }
