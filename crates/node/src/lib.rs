@@ -25,7 +25,7 @@ mod stalled;
 mod standalone;
 mod start;
 
-pub use backup::{BackupOrder, BackupStatus, Backups, RunningBackup};
+pub use backup::{BackupOrder, BackupStatus, Backups, IN_DOUBT, RunningBackup};
 pub use config::{ClientSecurity, ClusterConfig, Config, ConfigError, Founder};
 pub use disk::{Space, has_any_store, outwait_disk, restore_store};
 pub use error::{Refused, Standby, StartError, Waiting};

@@ -42,6 +42,9 @@ const SEEK_GAPS_FOR: Duration = Duration::from_secs(5);
 /// The keeper writes a tally every few seconds. One that is this old says nothing about the backup's health.
 const MAX_TALLY_AGE: Duration = Duration::from_secs(30);
 
+/// How the error of a start begins that may have taken effect.
+pub const IN_DOUBT: &str = "its settings may not have been saved";
+
 /// Why something failed, in words for the operator.
 type Answer<T> = Result<T, String>;
 
@@ -211,7 +214,8 @@ impl Backups {
         self.change_sections(|sections| {
             check(sections).map(|()| drop(sections.insert(Settings::SECTION.into(), settings.encode())))
         })
-        .await?;
+        .await
+        .map_err(|why| format!("{IN_DOUBT}: {why}"))?;
         // This claims the folder, before anybody can copy it.
         _ = self.check_owner(&settings).await;
         Ok(())

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use humantime::format_duration;
 use quorate_backup::{Backup, Location, Origin, Point, Seed, parse_time, show_time};
-use quorate_node::{BackupOrder, BackupStatus};
+use quorate_node::{BackupOrder, BackupStatus, IN_DOUBT};
 use serde_json::json;
 
 use crate::client::Target;
@@ -195,10 +195,12 @@ pub fn run(Args { command, json, target, .. }: Args) -> Result<()> {
                 retention_s: retention.as_secs(),
                 pace: u64::from(pace) * 1_000_000,
             };
-            target
-                .connect()?
-                .post::<()>("/admin/backup/start", &order)
-                .context("the backup was not started")?;
+            target.connect()?.post::<()>("/admin/backup/start", &order).map_err(|error| {
+                match error.is::<ureq::Error>() || format!("{error:#}").contains(IN_DOUBT) {
+                    true => error.context("the backup may have been started. See `quorate backup status`"),
+                    false => error.context("the backup was not started"),
+                }
+            })?;
             wait(&target, START_WAITS_FOR).context("the backup has been started, but is not getting on")?;
             show(&status(&target)?, json).map(drop)
         }
