@@ -3,6 +3,7 @@
 pub mod diverged;
 pub mod export;
 pub mod groups;
+mod heavy;
 pub mod import;
 pub mod log;
 mod notation;

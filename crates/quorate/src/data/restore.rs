@@ -163,7 +163,7 @@ pub fn run(args: Args) -> Result<()> {
             say!("The present state is saved. To return to it:\n  {commands}")
         }?;
     }
-    let Written { entities: restored, conflicts } = undo(&client, project, differences, read_at)
+    let Written { entities: restored, conflicts, .. } = undo(&client, project, differences, read_at)
         .with_context(|| format!("{name} may be restored in part, so run this again"))?;
     for key in &conflicts {
         remark!("{} was written during the restore, and is left as it is.", show_key(key));

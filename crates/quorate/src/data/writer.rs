@@ -2,14 +2,17 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::hash::{DefaultHasher, Hasher};
+use std::sync::Mutex;
 use std::thread::{Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use quorate_entity::pb;
 use quorate_entity::pb::key::path_element::IdType;
 use quorate_entity::pb::mutation::Operation;
 
+use super::heavy;
+use super::notation::show_key;
 use super::window::Window;
 use crate::client::{Client, is_aborted, outlast_aborts};
 
@@ -50,6 +53,8 @@ pub struct Written {
     pub entities: u64,
     /// The keys of the others, whose base versions did not hold.
     pub conflicts: Vec<pb::Key>,
+    /// The keys of the entities that no commit can carry.
+    too_heavy: Vec<String>,
 }
 
 #[derive(Default)]
@@ -105,6 +110,11 @@ impl Writer<'_, '_> {
                 Writer { client, project, threads, open, open_keys, sent, sent_keys, written, window };
             fill(&mut writer)?;
             writer.flush()?;
+            let too_heavy = writer.written.too_heavy.join(", ");
+            ensure!(
+                too_heavy.is_empty(),
+                "all other entities are written, but these have a property with more values than a mutation may have: {too_heavy}"
+            );
             Ok(writer.written)
         })
     }
@@ -180,10 +190,11 @@ impl Writer<'_, '_> {
         let Some(Sent { keys, thread, .. }) = self.sent.pop_front() else { return Ok(()) };
         keys.iter().for_each(|key| _ = self.sent_keys.remove(key));
         let (written, took) = thread.join().expect("a commit does not panic");
-        let Written { entities, conflicts } = written?;
+        let Written { entities, conflicts, too_heavy } = written?;
         self.window.note(took);
         self.written.entities += entities;
         self.written.conflicts.extend(conflicts);
+        self.written.too_heavy.extend(too_heavy);
         Ok(())
     }
 }
@@ -201,10 +212,26 @@ impl Batch {
                 };
                 client.insist::<pb::ReserveIdsResponse>(project, "reserveIds", &request)?;
             }
-            let conflicts = commit_groups(&mutations, true, &|part| {
-                client.commit_once(project, &database_id, part.into())
+            let (commit, too_heavy) =
+                (|part| client.commit_once(project, &database_id, part), Mutex::new(Vec::new()));
+            let conflicts = commit_groups(&mutations, true, &|part| match (commit(part.into()), part) {
+                (Err(error), [only]) if heavy::is_refusal(&error) => {
+                    if let Err(error) = commit(heavy::in_pieces(only)) {
+                        if !heavy::is_refusal(&error) {
+                            return Err(error);
+                        }
+                        too_heavy
+                            .lock()
+                            .expect("nothing panics")
+                            .push(show_key(key_of(operation_of(only)?)?));
+                    }
+                    Ok(vec![pb::MutationResult::default()])
+                }
+                (results, _) => results,
             })?;
-            written.entities += (mutations.len() - conflicts.len()) as u64;
+            let too_heavy = too_heavy.into_inner().expect("nothing panics");
+            written.entities += (mutations.len() - conflicts.len() - too_heavy.len()) as u64;
+            written.too_heavy.extend(too_heavy);
             written.conflicts.extend(conflicts);
         }
         Ok(written)
@@ -246,10 +273,13 @@ fn commit_groups(mutations: &[pb::Mutation], is_whole: bool, commit: &Commit) ->
     })
 }
 
-/// Commits the mutations, in several parts if they would replace too much. Only a node knows how large the stored entities are.
+/// Commits the mutations, in several parts if they would replace too much or one is heavy. Only a node knows how large the stored entities are.
 fn in_parts<M, R>(mutations: &[M], commit: &impl Fn(&[M]) -> Result<Vec<R>>) -> Result<Vec<R>> {
+    let is_too_much = |refusal: &anyhow::Error| {
+        refusal.to_string().contains("Split the commit") || heavy::is_refusal(refusal)
+    };
     match commit(mutations) {
-        Err(refusal) if mutations.len() > 1 && refusal.to_string().contains("Split the commit") => {
+        Err(refusal) if mutations.len() > 1 && is_too_much(&refusal) => {
             let (first, second) = mutations.split_at(mutations.len() / 2);
             Ok(in_parts(first, commit)?.into_iter().chain(in_parts(second, commit)?).collect())
         }

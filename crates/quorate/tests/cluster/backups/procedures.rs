@@ -263,6 +263,15 @@ fn the_export_of_a_key_reads_it_again_if_a_single_node_has_lost_its_state() {
     assert!(has_succeeded && desk.run("cat out") == desk.run("quorate export --project mail User/ada"));
 }
 
+/// Bug 3611.
+#[test]
+fn the_export_of_a_project_to_a_file_begins_again_if_a_single_node_has_lost_its_time() {
+    let desk = Desk::new();
+    let (has_succeeded, _server) =
+        rides_out_a_restart(&desk, "quorate export --project mail --output out", WRITE_AT_BOTH_ENDS);
+    assert!(has_succeeded && desk.run("cat out") == desk.mail());
+}
+
 #[test]
 #[should_panic(expected = "known issue 3611:")]
 fn known_issue_3611_the_export_of_a_project_that_is_written_rides_out_the_restart_of_a_single_node() {
@@ -294,4 +303,68 @@ async fn known_issue_3120_reading_a_backup_takes_less_memory_than_its_largest_gr
     }
     let more = peak_mb().saturating_sub(empty);
     assert!(more < 32, "known issue 3120: a group of 64 MB takes {more} MB");
+}
+
+/// Bug 5284.
+#[test]
+fn a_start_whose_answer_is_lost_is_not_called_undone() {
+    let (desk, door) = (Desk::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let start = format!("quorate backup start --to {} --endpoint {}", desk.url(), door.local_addr().unwrap());
+    std::thread::spawn(move || door.incoming().flatten().for_each(|mut it| _ = it.read(&mut [0; 4096])));
+    desk.refuses(&start, "may have been started");
+}
+
+/// Saves a group of 51 entities, one of which gets 40,000 embedded ones by such mutations. Returns whether an import and a restore
+/// have each brought it back.
+async fn comes_back(
+    grow: impl Fn(i64, Vec<crate::client::pb::Value>) -> crate::client::pb::Mutation,
+) -> [bool; 2] {
+    use crate::build::{embedded, int};
+    use crate::client::{key, pb, upsert};
+    let desk = Desk::new();
+    let (_server, client, url) = (desk.serve(""), desk.client("quorate-data"), desk.url());
+    let point = |n| pb::Value { exclude_from_indexes: true, ..embedded(&[("v", int(n))]) };
+    let days = (0..20).map(|day| vec![grow(day, (0..2000).map(|n| point(day * 2000 + n)).collect())]);
+    for writes in days.chain([(1..=50).map(|id| upsert(key(&[("User", 1), ("Mail", id)]))).collect()]) {
+        crate::open::insist(async || client.commit(None, writes.clone()).await).await;
+    }
+    desk.run(&format!("quorate backup start --to {url} && quorate backup wait && quorate backup stop"));
+    let export = "quorate export --project test";
+    let all = desk.run(&format!("{export} --output all && cat all"));
+    ["import all".into(), format!("restore --group User/1 --from {url} --apply --discard-newer")].map(
+        |back| {
+            desk.run("quorate delete --project test --recursive User/1");
+            let (said, now) = (desk.try_run(&format!("quorate {back} --project test")), desk.run(export));
+            assert!(now.matches("Mail").count() == 50 && said.is_ok() == (now == all), "{said:?}");
+            said.inspect_err(|said| assert!(said.contains("User/1/Chart/1"), "{said}")).is_ok()
+        },
+    )
+}
+
+fn write_chart(name: &str, value: crate::client::pb::Value, path: String) -> crate::client::pb::Mutation {
+    use crate::client::{key, pb, write};
+    let chart = pb::Entity {
+        key: Some(key(&[("User", 1), ("Chart", 1)])),
+        properties: [(name.into(), value)].into(),
+    };
+    pb::Mutation { property_mask: Some(pb::PropertyMask { paths: vec![path] }), ..write(chart) }
+}
+
+/// Bug 5285.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_entity_that_has_outgrown_a_mutation_comes_back() {
+    let grow = |day, points| {
+        write_chart(&format!(r"day.\{day}"), crate::build::array(points), format!(r"day\.\\{day}"))
+    };
+    assert_eq!(comes_back(grow).await, [true; 2]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 5285:")]
+async fn known_issue_5285_a_property_that_has_outgrown_a_mutation_comes_back() {
+    let grow = |day, points| {
+        let days = crate::build::embedded(&[(&format!("day{day}"), crate::build::array(points))]);
+        write_chart("days", days, format!("days.day{day}"))
+    };
+    assert_eq!(comes_back(grow).await, [true; 2], "known issue 5285: the entity is left out");
 }
