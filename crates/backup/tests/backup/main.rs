@@ -287,14 +287,15 @@ fn only_the_same_key_opens_a_backup_however_its_file_was_saved() {
 /// Each folder was written once, by `MAKE_FIXTURE=NAME`, and is never made again.
 #[test]
 fn released_backups_are_read_as_they_were_written() {
-    let fixtures =
-        Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/fixtures/12").canonicalize().unwrap();
-    for (name, key) in [("backup", None), ("encrypted-backup", Some(KEY))] {
+    let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/fixtures").canonicalize().unwrap();
+    for name in ["12/backup", "12/encrypted-backup", "13/backup", "13/encrypted-backup"] {
+        let key = name.contains("encrypted").then_some(KEY);
         let (folder, hashes) = (fixtures.join(name), fixtures.join(format!("{name}.txt")));
         let describe =
             |time: u64, groups| format!("{time} {}\n", blake3::hash(&postcard::to_stdvec(&groups).unwrap()));
         if std::env::var("MAKE_FIXTURE").is_ok_and(|it| it == name) {
             let mut world = World::new(6, key);
+            world.closes = true;
             world.write(15);
             let first = world.complete();
             world.write(15);

@@ -153,19 +153,27 @@ fn a_list_that_passes_to_another_cluster_forgets_its_name_and_its_transactions()
     }
 }
 
-/// `tests/fixtures/12/make` has had this test write the list.
 #[test]
 fn a_released_list_tells_what_its_gateway_has_sent() {
-    let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/fixtures/12/commit-list");
+    assert_released_list_tells("12/commit-list", None);
+    assert_released_list_tells("13/commit-list", Some(OWNER));
+}
+
+const OWNER: ClusterId = ClusterId { creation: 1, identity: Some(1) };
+
+/// `tests/fixtures/*/make` has had this write the list.
+fn assert_released_list_tells(path: &str, owner: Option<ClusterId>) {
+    let fixture = &format!("{}/../../tests/fixtures/{path}", env!("CARGO_MANIFEST_DIR"));
     let (file, name, now) = (tempfile::NamedTempFile::new().unwrap(), *b"released", Instant(1 << 30));
     let handle = |begun| {
         let issuer = Issuer::Gateway { list: name };
         Handle::new(["mail", ""], Terms { issuer, begun, read_only: false, read_time: None, secret: key(7) })
     };
     let (group, root) = (GroupId(key(8)), || "root".into());
-    if std::env::var("MAKE_FIXTURE").is_ok_and(|it| it == "commit-list") {
+    if std::env::var("MAKE_FIXTURE").is_ok_and(|it| it == path) {
         let mut list = ListFile::open(file.path()).unwrap();
         list.header.name = name;
+        list.dedicate(OWNER, 0).unwrap();
         let mut echoes = Echoes::inherit(&list, Instant(0));
         echoes.admit(&mut list, key(1), true, now - Duration::from_secs(20)).unwrap();
         echoes.expect(&mut list, key(2), None, now);
@@ -192,8 +200,8 @@ fn a_released_list_tells_what_its_gateway_has_sent() {
     let mut echoes = Echoes::inherit(&list, now);
     let admitted = [1, 2, 3, 4].map(|it| echoes.admit(&mut list, key(it), true, now).unwrap());
     assert_eq!(admitted, [false, false, true, true]);
-    assert_eq!(list.cluster(), None);
-    list.dedicate(ClusterId { creation: 1, identity: Some(1) }, 0).unwrap();
+    assert_eq!(list.cluster(), owner);
+    list.dedicate(OWNER, 0).unwrap();
     let mut gateway = Coordinator::new(Box::new(list));
     assert_eq!(
         [1, 2, 3].map(|it| gateway.start(&mut Exchange::new(handle(it), Ask::CommitNothing(10), now), now)),

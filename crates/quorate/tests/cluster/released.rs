@@ -127,7 +127,9 @@ fn open_store(data: &Path) -> Store {
 /// has the originals, so this puts the unpacked folders in those notes. A store of version 11 is not opened.
 fn pass_for_originals(dir: &Path) {
     let folders = fs::read_dir(dir).unwrap().map(|node| node.unwrap().path().join("data"));
-    for data in folders.filter(|data| data.join("state/VERSION-12").exists()) {
+    for data in
+        folders.filter(|data| ["12", "13"].iter().any(|it| data.join(format!("state/VERSION-{it}")).exists()))
+    {
         let identities = [&data, &data.join("state")].map(|it| file_identity(&it.metadata().unwrap()));
         let (has_served, volume) = (true, None::<()>);
         let origin = postcard::to_stdvec(&(identities, has_served, volume)).unwrap();
@@ -278,7 +280,16 @@ async fn assert_settled_and_delivered(rig: &Rig, writer: usize) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_killed_cluster_of_version_12_opens_with_all_that_it_had() {
-    assert_opens(12, 13 + 3 * WRITERS, async |rig| {
+    assert_opens_with_unfinished_work(12).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_killed_cluster_of_version_13_opens_with_all_that_it_had() {
+    assert_opens_with_unfinished_work(13).await;
+}
+
+async fn assert_opens_with_unfinished_work(version: u32) {
+    assert_opens(version, 13 + 3 * WRITERS, async |rig| {
         futures_util::future::join_all((1..=WRITERS).map(|it| assert_settled_and_delivered(rig, it))).await;
 
         let has_index = |project| {
@@ -318,8 +329,17 @@ async fn known_issue_4103_an_export_waits_for_queued_messages_before_the_upgrade
 
 #[test]
 fn the_stores_of_version_12_have_locks_records_and_queued_messages() {
+    assert_has_unfinished_work(12);
+}
+
+#[test]
+fn the_stores_of_version_13_have_locks_records_and_queued_messages() {
+    assert_has_unfinished_work(13);
+}
+
+fn assert_has_unfinished_work(version: u32) {
     let dir = tempfile::tempdir().unwrap();
-    unpack(12, dir.path());
+    unpack(version, dir.path());
     for node in ["us-central-1", "us-west-1", "eu-west-1"] {
         let store = open_store(&dir.path().join(node).join("data"));
         let roots = (1..=WRITERS)
@@ -337,11 +357,20 @@ fn the_stores_of_version_12_have_locks_records_and_queued_messages() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_export_of_version_12_is_imported_whole() {
+    assert_export_is_imported(12).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_of_version_13_is_imported_whole() {
+    assert_export_is_imported(13).await;
+}
+
+async fn assert_export_is_imported(version: u32) {
     let (rig, dir) = (
         Rig::start_with(|options| (options.secure, options.shards) = (true, Some(16))).await,
         tempfile::tempdir().unwrap(),
     );
-    unpack(12, dir.path());
+    unpack(version, dir.path());
     rig.command(&format!("import {} --project mail", dir.path().join("export.jsonl").display()));
     let acknowledged = read_acknowledged(dir.path());
     let content = |it: &pb::EntityResult| (describe(key_of(it)), it.entity.as_ref().unwrap().encode_to_vec());
