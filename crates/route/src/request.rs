@@ -27,6 +27,18 @@ pub enum Consistency {
     At(u64),
     /// It is current, and its replica closes this time first. So a write that it misses has a higher version. It needs version 13.
     Closing(u64),
+    /// It shows the group at a version that it has reached, and closes nothing. It needs version 13.
+    Reached(u64),
+}
+
+impl Consistency {
+    /// The time whose state it shows, unless that is the present.
+    pub fn past(self) -> Option<u64> {
+        match self {
+            Consistency::At(time) | Consistency::Reached(time) => Some(time),
+            _ => None,
+        }
+    }
 }
 
 /// Names a snapshot of one group, which is held by the worker that served a transaction's first read, or a query's first batch.

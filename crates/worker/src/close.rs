@@ -15,7 +15,7 @@ const MAX_IDLE_WAIT: Duration = Duration::from_secs(3);
 /// Floors never fall. So a jump of the date by more than this moves none, unless its shard is in use.
 const MAX_UNASKED_RISE_MICROS: u64 = 120_000_000;
 /// A read at the version of a group that was never written leaves this floor, which is as good as none.
-const UNWRITTEN: u64 = 1;
+pub const UNWRITTEN: u64 = 1;
 
 impl Driver {
     /// The latest time that all these shards are known to have closed.
@@ -110,14 +110,19 @@ impl Worker {
         join_all((0..self.options().partitions).map(Partition).map(close)).await;
     }
 
-    /// A closed time, up to which a read that begins now will find every entry of this group applied. It is 0 if there is none.
-    pub(crate) fn closed_for(&self, group: GroupId, freshness: Option<Freshness>) -> u64 {
-        let options = self.options();
-        let shard = group.shard(options.protocol.shards);
+    /// Lets [`Worker::keep_closed`] know that a shard is in use.
+    pub(crate) fn note_read(&self, shard: Shard) {
         let was_read = &self.shared.was_read[usize::from(shard.0)];
         if !was_read.load(Relaxed) {
             was_read.store(true, Relaxed);
         }
+    }
+
+    /// A closed time, up to which a read that begins now will find every entry of this group applied. It is 0 if there is none.
+    pub(crate) fn closed_for(&self, group: GroupId, freshness: Option<Freshness>) -> u64 {
+        let options = self.options();
+        let shard = group.shard(options.protocol.shards);
+        self.note_read(shard);
         self.driver(options.partition_of(group)).look(|host, _| match freshness {
             None | Some(Freshness::Provisional) => host.applied_until(group),
             Some(Freshness::Closed(time)) => host.closed_until(shard).max(time),

@@ -59,6 +59,7 @@ mod worker;
 mod workers;
 
 pub use admission::{Admission, Permit, count_refusal, in_own_task};
+pub use close::UNWRITTEN;
 pub use commit::FREE_GROUPS;
 pub use counter::{Counter, Verdict, file_identity};
 pub use cpu::thread_time;

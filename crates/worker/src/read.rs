@@ -126,7 +126,11 @@ impl Worker {
         }
         let freshness = match consistency {
             &Consistency::At(time) if self.closes_times() => Some(Freshness::Closed(time)),
-            Consistency::Current | Consistency::Newest | Consistency::At(_) | Consistency::Closing(_) => {
+            Consistency::Current
+            | Consistency::Newest
+            | Consistency::At(_)
+            | Consistency::Closing(_)
+            | Consistency::Reached(_) => {
                 Some(if request.is_visiting { Freshness::Visiting } else { Freshness::Current })
             }
             Consistency::ForUpdate(_) => Some(Freshness::ForUpdate),
@@ -142,8 +146,9 @@ impl Worker {
         let mut holds_until = self.closed_for(group, freshness);
         let place = self.place_for(request, deadline);
         // Later reads may look at anything in a kept snapshot, so it may skip no write in flight.
-        let skips_none =
-            *snapshot == SnapshotUse::Keep || matches!(consistency, Consistency::Newest | Consistency::At(_));
+        let skips_none = *snapshot == SnapshotUse::Keep
+            || *consistency == Consistency::Newest
+            || consistency.past().is_some();
         let footprint = || if skips_none { Footprint::Everything } else { read.footprint() };
         let answer = match freshness {
             Some(freshness) => {
@@ -180,7 +185,7 @@ impl Worker {
         };
         // A transaction needs a view for its later reads, so it takes no answer that the store has kept.
         if *snapshot != SnapshotUse::Keep
-            && !matches!(consistency, Consistency::At(_))
+            && consistency.past().is_none()
             && let Some((mut reply, head)) = self.shared.store.cached_listing(group, read)
         {
             if reply.body.len() > LARGE_REPLY {
@@ -191,11 +196,11 @@ impl Worker {
                 return Ok((reply, None));
             }
         }
-        let (mut unread, rests_on) = match *consistency {
-            Consistency::At(time) => Box::pin(self.view_at(request, time, deadline))
+        let (mut unread, rests_on) = match consistency.past() {
+            Some(time) => Box::pin(self.view_at(request, time, deadline))
                 .await
                 .map(|(view, slot)| (Ok(view), Some(slot)))?,
-            _ => (self.shared.store.view(group, Reach::Memory), None),
+            None => (self.shared.store.view(group, Reach::Memory), None),
         };
         let mut heeds_intents = freshness.is_some() && rests_on.is_none();
         let (mut reply, mut view) = loop {
@@ -224,7 +229,7 @@ impl Worker {
         if view.group() != request.group {
             return Err(AttemptError::Elsewhere);
         }
-        if let Consistency::At(time) = *consistency {
+        if let Some(time) = consistency.past() {
             holds_until = holds_until.min(time);
         } else if reply.is_unfinished
             && let Some(intent) = Box::pin(self.intent_in(&view)).await?

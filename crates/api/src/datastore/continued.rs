@@ -75,8 +75,9 @@ impl Call<'_> {
             return Ok(body);
         }
         let read_at = async |version, read| {
-            let request =
-                self.stamped(ReadRequest::new(group, Consistency::At(version), SnapshotUse::None, read));
+            let is_too_far_ahead = self.router.closes_times() && !self.router.may_close(version);
+            let how = if is_too_far_ahead { Consistency::Reached } else { Consistency::At };
+            let request = self.stamped(ReadRequest::new(group, how(version), SnapshotUse::None, read));
             match self.router.read(request, self.deadline).await {
                 Err(Error::NoHistory | Error::Invalid(_)) => Ok(None),
                 answer => answer.map(|(reply, _)| Some(reply)).map_err(errors::failed_harmlessly),

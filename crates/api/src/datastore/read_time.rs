@@ -89,8 +89,9 @@ impl Call<'_> {
     fn check_time(&self, time: u64) -> Result<(), Status> {
         let confirmed = self.node.stamp_if_confirmed();
         let now = confirmed.unwrap_or_else(|| self.node.stamp());
+        let oldest = self.router.age_counts_from(now).saturating_sub(MAX_AGE_MICROS);
         match time {
-            _ if (now.saturating_sub(MAX_AGE_MICROS)..=now + MAX_LEAD_MICROS).contains(&time) => Ok(()),
+            _ if (oldest..=now + MAX_LEAD_MICROS).contains(&time) => Ok(()),
             _ if confirmed.is_none() || (now..now + MAX_DOUBT_MICROS).contains(&time) => {
                 Err(Status::unavailable(
                     "read_time is not in the last hour by this node's clock, which may be wrong. Try again.",
@@ -133,7 +134,7 @@ pub fn time_within(
         _ if router.keeps_times_closed() && period.is_empty() => return None,
         // It is recent, but not so recent that another node would wait for it. Of old times, only a version can be read.
         _ if router.keeps_times_closed() => Some(period.nearest(now.saturating_sub(RECENT_MICROS / 2)))
-            .filter(|&time| now.saturating_sub(time) < MAX_AGE_MICROS / 2)
+            .filter(|&time| router.age_counts_from(now).saturating_sub(time) < MAX_AGE_MICROS / 2)
             .unwrap_or(period.from),
         Consistency::Snapshot if !router.closes_times() => period.from,
         _ => {

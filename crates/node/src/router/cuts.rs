@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use quorate_entity::global::GlobalQuery;
 use quorate_entity::{Heed, Period, Reply};
 use quorate_txn::spanning::Checked;
-use quorate_worker::boot_clock;
+use quorate_worker::{UNWRITTEN, boot_clock};
 
 use super::Router;
 use crate::Error;
@@ -72,6 +72,12 @@ impl Router {
                     .await;
             }
         }
+    }
+
+    /// The time from which a `read_time`'s age counts. After a long stop the floors lag, and replies can name no later time.
+    pub fn age_counts_from(&self, now: u64) -> u64 {
+        let lags = |&floor: &u64| floor > UNWRITTEN && floor.saturating_add(MAX_AHEAD_MICROS) < now;
+        Some(self.worker().lowest_floor()).filter(|it| self.keeps_times_closed() && lags(it)).unwrap_or(now)
     }
 
     /// Whether a client will soon be let read at this time. Only the clock counts, or clients could raise the floors without end.

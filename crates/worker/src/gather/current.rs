@@ -148,8 +148,9 @@ impl Worker {
         footprint: Footprint,
         may_lag: bool,
     ) -> u64 {
-        let times = self.on_partitions(held.clone(), move |_, driver, held| async move {
+        let times = self.on_partitions(held.clone(), move |worker, driver, held| async move {
             let shards = Vec::from_iter(held.shards.into_keys());
+            shards.iter().for_each(|&it| worker.note_read(it));
             let lags = || {
                 driver.look(|host, _| host.lagging(&shards, &footprint, 0).is_none_or(|it| !it.is_empty()))
             };

@@ -136,3 +136,57 @@ async fn a_single_nodes_reply_in_a_transaction_names_no_time_that_is_not_closed(
     let request = pb::LookupRequest { keys, ..super::lookup(Some(within)) };
     assert_eq!(insist(async || raw.lookup(request.clone()).await).await.into_inner().read_time, None);
 }
+
+/// Bug 5312.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_later_batch_of_a_group_in_the_future_moves_no_other_groups_version() {
+    use pb::read_options::ConsistencyType::Transaction;
+
+    use crate::build;
+    let (rig, clock) = a_year_ahead().await;
+    let client = crate::client::Client::of("mail", &rig.node(UsEast).endpoint);
+    let task = |id| build::upsert(&format!("List/1/Task/{id}"), &[("body", build::filler(900_000))]);
+    insist(async || client.commit(None, (1..=6).map(task).collect()).await).await;
+    restart(&rig, &clock, "+0").await;
+    let query = build::query("List/1", "Task", vec![], &[]);
+    let found = insist(async || {
+        let within = Transaction(client.begin().await?);
+        client.query(Some(within.clone()), build::query("List/2", "Task", vec![], &[])).await?;
+        let first = client.query(Some(within.clone()), query.clone()).await?;
+        client.commit(None, vec![build::upsert("List/1/Other/1", &[])]).await?;
+        let rest = pb::Query { start_cursor: first.end_cursor, ..query.clone() };
+        let second = client.query(Some(within), rest).await?;
+        assert!(!second.entity_results.is_empty());
+        Ok(first.entity_results.len() + second.entity_results.len())
+    });
+    assert_eq!(found.await, 6);
+    let others = || (1..=100).map(|it| build::upsert(&format!("Other/{it}"), &[])).collect();
+    for written in insist(async || client.commit(None, others()).await).await.mutation_results {
+        let time = SystemTime::try_from(written.update_time.unwrap()).unwrap();
+        assert!(time < SystemTime::now() + Duration::from_secs(120));
+    }
+}
+
+/// Bug 5310.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn after_a_long_stop_a_query_repeats_at_the_time_that_its_reply_names() {
+    let (clock, nodes) = (FakeClock::new(), ["us-east-1", "us-central-1", "us-west-1"]);
+    let rig = three_regions(|options| nodes.iter().for_each(|node| clock.give_to(node, options))).await;
+    let client = rig.client(UsEast);
+    let written = insist(async || client.commit(None, vec![set("A", 1, 1)]).await).await;
+    let written = written.mutation_results[0].update_time.unwrap().seconds;
+    let names_a_later_time = async || {
+        client.query(None, all_of("A")).await.is_ok_and(|it| it.read_time.unwrap().seconds > written)
+    };
+    eventually("all shards have closed a later time", names_a_later_time).await;
+    restart(&rig, &clock, "+2h").await;
+    // A query that finds a region absent would close the present.
+    rig.command("status --wait");
+    sleep(Duration::from_secs(3)).await;
+    eventually("a query repeats", async || {
+        let Ok(first) = client.query(Some(super::cuts::EVENTUAL), all_of("A")).await else { return false };
+        let then = first.read_time.map(pb::read_options::ConsistencyType::ReadTime);
+        then.is_some() && client.query(then, all_of("A")).await.is_ok_and(|it| it.entity_results.len() == 1)
+    })
+    .await;
+}

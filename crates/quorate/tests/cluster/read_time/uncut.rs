@@ -76,3 +76,17 @@ async fn known_issue_4604_a_lone_node_answers_a_snapshot_read_of_groups_that_wer
     });
     assert!(!is_refused.await, "known issue 4604: it is refused");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue 5311:")]
+async fn known_issue_5311_a_bare_majority_keeps_recent_times_closed() {
+    let rig = three_regions(|_| {}).await;
+    let client = rig.client(UsEast);
+    rig.inject(quorate_lab::Fault::Dark { region: quorate_lab::Region::UsWest }).await;
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    insist(async || client.commit(None, vec![set("A", 1, 1)]).await).await;
+    tokio::time::sleep(std::time::Duration::from_secs(22)).await;
+    isolate(&rig).await;
+    let is_refused = sum(&client, EVENTUAL, "A", [1, 2]).await.is_err();
+    assert!(!is_refused, "known issue 5311: a lone node refuses groups that were written long before");
+}
