@@ -84,9 +84,11 @@ async fn known_issue_5311_a_bare_majority_keeps_recent_times_closed() {
     let client = rig.client(UsEast);
     rig.inject(quorate_lab::Fault::Dark { region: quorate_lab::Region::UsWest }).await;
     tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    insist(async || client.commit(None, vec![set("A", 2, 1)]).await).await;
     insist(async || client.commit(None, vec![set("A", 1, 1)]).await).await;
-    tokio::time::sleep(std::time::Duration::from_secs(22)).await;
+    tokio::time::sleep(std::time::Duration::from_secs(18)).await;
     isolate(&rig).await;
+    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
     let is_refused = sum(&client, EVENTUAL, "A", [1, 2]).await.is_err();
     assert!(!is_refused, "known issue 5311: a lone node refuses groups that were written long before");
 }
