@@ -271,7 +271,10 @@ impl Nodes for Rc<Cluster> {
                 home.grade.get() >= if order.method.reads() { Grade::Silent } else { Grade::CutOff };
             let is_lost = || match home.grade.get() {
                 Grade::Down => true,
-                Grade::CutOff if copies.running.is_empty() => true,
+                // A majority that is only slow makes all nodes say so. One that really has none refuses the commit itself.
+                Grade::CutOff if copies.running.is_empty() => {
+                    self.choose(Some(group), &[node]).is_none_or(|other| other.grade.get() != Grade::CutOff)
+                }
                 Grade::Silent if home.state.borrow().has_just_served(self.partition_of(Some(group)), now) => {
                     false
                 }

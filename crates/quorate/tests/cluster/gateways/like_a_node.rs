@@ -74,6 +74,29 @@ async fn known_issue_5231_a_gateway_shows_an_unchanged_group_again_when_its_node
     again.expect("known issue 5231: it is refused");
 }
 
+/// Bug 5314.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_transaction_that_has_read_commits_while_the_only_majority_is_slow() {
+    let rig = three_regions(|options| options.gateways = true).await;
+    let endpoint = rig.demo.gateways().await.unwrap().remove(UsEast.index()).endpoint;
+    let gateway = Client::new(&endpoint);
+    insist(async || gateway.count(1).await).await;
+    rig.inject(Fault::Dark { region: UsWest }).await;
+    rig.inject(Fault::Slow { region: UsCentral, ms: 500 }).await;
+    eventually("its nodes call themselves cut off", async || {
+        quorate_lab::get(&endpoint, "/readyz")
+            .await
+            .is_err_and(|why| format!("{why:#}").contains("no majority"))
+    })
+    .await;
+    insist(async || {
+        let transaction = gateway.begin().await?;
+        gateway.lookup(ConsistencyType::Transaction(transaction.clone()), vec![key(&[("Tally", 1)])]).await?;
+        gateway.commit(Some(transaction), vec![set("Tally", 1, 1)]).await
+    })
+    .await;
+}
+
 /// Bug 4880.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn narrow_and_wide_snapshot_reads_of_the_same_replicas_go_on_without_a_majority() {
