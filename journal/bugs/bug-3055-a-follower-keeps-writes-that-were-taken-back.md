@@ -25,6 +25,14 @@
 After a choice, followers read the whole group until it is written. `quorate diverged keep` needs a majority for the map.
 
 **What remains.** Versions are times, and name no cluster. So a version that the original makes after the restored group's first write is not noticed, nor one that was ahead of the clocks when a salvage was noted.
+The request has only a number, and the promise is to answer for any version within the group's life. A follower of the restored cluster may thus send the same bytes, and must be served. So no rule that keeps that promise can refuse it. These were weighed, and not built:
+
+| Option | Why it is no fix |
+|---|---|
+| Accept only versions that the group has had | It must keep all of them for ever, or refuse sound followers. Two clusters can also make the same one |
+| Give each cluster its own remainder of versions | An original of `729cc945` uses all remainders, and a client may ask from any time |
+| Have the client name its cluster | Datastore's query has no such field, and programs that follow today's manual would send none |
+
 `known_issue_3055_a_query_of_changes_refuses_a_version_that_the_original_made_after_the_restore` is expected to fail.
 
 **The mail server** kept its UIDVALIDITY in such a cluster, so new mail got used UIDs, and mbsync never fetched it. Each folder now has [a ledger](../transactions/a-mailbox-that-is-put-back.md), which can tell that it has been restored or salvaged, and then gets a new UIDVALIDITY.
