@@ -6,7 +6,7 @@
 
 **The cause.** Errors quote addresses.
 
-**The fix.** Our commands refuse such an address without quoting it.
+**The fix.** Our commands refuse such an address without quoting it. A later test found that the first rule missed an address with too few or too many slashes, and one of `file:` with a host.
 
 **The test.** `a_password_in_a_backups_address_is_refused_and_not_shown`.
 

@@ -51,10 +51,8 @@ impl Location {
 
 /// Errors quote addresses, so none may hold a secret. That may have a slash, which no parser of URLs expects there.
 fn refuse_login(what: &str, address: &str) -> Result<()> {
-    if address.contains('@')
-        && !address.starts_with("file:")
-        && address.split('/').nth(2).is_none_or(|it| it.contains(':'))
-    {
+    let host = address.split_once(":/").and_then(|(_, rest)| rest.split('/').find(|it| !it.is_empty()));
+    if address.contains('@') && !address.starts_with("file:///") && host.is_none_or(|it| it.contains(':')) {
         return Err(Error::Refused(format!(
             "{what} must hold no password. Set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
         )));

@@ -139,6 +139,9 @@ fn a_password_in_a_backups_address_is_refused_and_not_shown() {
     for (url, login) in [
         ("s3://key:hidden@bucket/a", ""),
         ("s3://key:hidden/x@bucket", ""),
+        ("s3:/key:hidden@bucket/a", ""),
+        ("s3:///key:hidden@bucket/a", ""),
+        ("file://key:hidden@host/a", ""),
         ("s3://bucket/a@b", "key:hidden@"),
     ] {
         let output = Command::new(BINARY)
