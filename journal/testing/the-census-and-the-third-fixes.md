@@ -24,10 +24,19 @@ Those of 2551, 2700, 3071, 3857, 3859, 4231, 4603, 4825, 4941, 4970 to 4972, 500
 An independent review found these. Six scripts of `times/` allow longer closes, and two have lost their bound. The shaken scripts no longer cover version 12's campaigns. The counter's upgrade now requires a recovery (4195), and the test of joining gives its order to a member (3060). That of bug 4825 has another workload.
 It also found that two thirds of the random seeds run with `closes_times` off.
 
+Those of closed times have been mended since:
+
+- **A script's `close` prints two times.** The first is for a read of one group, which is all that a close did before the census. It has its old bound in each script, except that one close beside three cut links takes 600 ms in place of 500. We have not traced that.
+  The second includes the census, whose takers must each close the time and then answer. That adds 100 to 300 ms, or 1 s behind the slow link.
+- **Every script is also played with `closes_times`,** and is shaken at both versions.
+- **25 of 31 seeds close times,** in place of 10. The 15 new ones do so a third as often, and half the time as in the background, which no seed did before. Seeds that once found a bug run at both versions.
+  Fresh seeds found nothing: 30,000 in five regions, 30,000 in three, and 20,000 shaken scripts. CI draws none.
+- **Bug 4825's first workload is a test again,** for eight rounds.
+
 ## Leads
 
-- A transaction that queries without an ancestor and writes took 615 ms at `d8a6ed7f` and at `5b5b04c9`, against 446 at `7543ba6f`.
-- A record had 49 queries at a `read_time` that were told that no region has the state. Nine succeeded later. Perhaps each region had copied another group.
+- A transaction that queries without an ancestor and writes took 615 ms at `d8a6ed7f` and at `5b5b04c9`, against 446 at `7543ba6f`. That is the cost of the fix of bug 4601.
+- A record had 49 queries at a `read_time` that were told that no region has the state. Nine succeeded later. That fits bug 5230.
 - Commits without an id took over 12 s at a node that had just rebooted. That was bug 5400.
 - `cluster replace` once retired a group's only sound copy, while the others had bad blocks that nobody had found.
 - `import` takes the last of two properties with one name (bug 5340).

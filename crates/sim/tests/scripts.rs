@@ -15,11 +15,12 @@ fn play(folder: &str) {
         let script = fs::read_to_string(&path).expect("the script can be read");
         play_with(&script, &format!("idle_ping_factor={}", Settings::default().idle_ping_factor));
         play_with(&script, "forecasts=none");
+        play_with(&script, "closes_times=true");
     }
 }
 
-/// Idle nodes ping less often than those of a script, and a disk may decline to forecast. That may change who leads and the
-/// order of the answers, but all that the script waits for must still happen, and no promise may break.
+/// Idle nodes ping less often than those of a script, a disk may decline to forecast, and a new cluster closes times. That
+/// may change who leads and the order of the answers, but all that the script waits for must still happen, and no promise may break.
 fn play_with(script: &str, option: &str) {
     let cluster = format!("\ncluster {option}");
     assert!(script.contains("\ncluster"), "a script has its claim first, and then `cluster`");

@@ -48,30 +48,27 @@ fn scripts_keep_the_promises_when_they_are_shaken() {
 #[test]
 fn a_rebooted_node_recovers_beside_a_slow_region() {
     for seed in [1_799_448_261_054_743, 1_799_448_261_357_066] {
-        let sweep = Sweep { seeds: seed..seed + 1, threads: 1, without: None, most_failures: 1 };
-        if let Some((_, failure)) = sweep.random_runs().failures.into_iter().next() {
-            panic!("seed {seed}: {failure}");
-        }
+        passes(Quorum::FIVE, seed);
     }
 }
 
-fn seed_passes(issue: u32, quorum: Quorum, seed: u64) {
-    let sweep = Sweep { seeds: seed..seed + 1, threads: 1, without: None, most_failures: 1 };
-    if let Some((_, failure)) = sweep.random_runs_for(quorum).failures.into_iter().next() {
-        panic!("bug {issue}: {failure}");
+/// Closes change a run's timing, so a seed that once found a bug is run both with and without them.
+fn passes(quorum: Quorum, seed: u64) {
+    for plan in Plan::draw_for(quorum, seed).at_both_versions() {
+        assert_eq!(plan.run(false).failure, None, "seed {seed}, {:?}", plan.setup.settings);
     }
 }
 
 /// Bug 2534.
 #[test]
 fn a_node_recovers_beside_a_slow_region_and_a_lost_group() {
-    seed_passes(2534, Quorum::SEVEN, 1_799_448_972_009_464);
+    passes(Quorum::SEVEN, 1_799_448_972_009_464);
 }
 
 /// Bug 3065.
 #[test]
 fn a_move_ends_beside_a_lost_group() {
-    seed_passes(3065, Quorum::THREE, 1_799_448_879_022_268);
+    passes(Quorum::THREE, 1_799_448_879_022_268);
 }
 
 /// Bug 2554.
@@ -100,33 +97,34 @@ fn a_seed_replays_its_run() {
 
 #[test]
 fn the_only_right_copy_catches_up_with_four_outvoted_ones() {
-    assert_eq!(Plan::draw(73_037_932).run(false).failure, None);
+    passes(Quorum::FIVE, 73_037_932);
 }
 
 #[test]
 fn a_shard_recovers_while_a_replica_moves_back_to_a_rebooted_node() {
-    assert_eq!(Plan::draw(73_204_937).run(false).failure, None);
+    passes(Quorum::FIVE, 73_204_937);
 }
 
 #[test]
 fn a_shard_recovers_although_an_abandoned_target_has_lost_its_disk() {
-    assert_eq!(Plan::draw(71_068_984).run(false).failure, None);
+    passes(Quorum::FIVE, 71_068_984);
 }
 
 #[test]
 fn three_regions_commit_beside_a_slow_one_and_a_congested_one() {
-    assert_eq!(Plan::draw(71_134_874).run(false).failure, None);
+    passes(Quorum::FIVE, 71_134_874);
 }
 
+/// Bug 508.
 #[test]
 fn a_group_is_served_or_stopped_while_a_congested_replica_disputes_it() {
-    Plan::draw(70_283_705).run(false).failure.inspect(|why| panic!("bug 508: {why}"));
+    passes(Quorum::FIVE, 70_283_705);
 }
 
 /// Bug 790.
 #[test]
 fn reads_end_although_each_fence_is_chosen_under_the_next_leader() {
-    assert_eq!(Plan::draw(75_117_294).run(false).failure, None);
+    passes(Quorum::FIVE, 75_117_294);
 }
 
 /// Bug 791. The sound copies lack an entry that no log and no vote has any more. The unrepeatable copy's state has it (bug 684).
@@ -136,7 +134,7 @@ fn reads_end_although_each_fence_is_chosen_under_the_next_leader() {
 fn sound_copies_get_the_entries_of_an_unrepeatable_one_without_an_operator() {
     for seed in [76_240_680, 76_407_263] {
         for timing in (0..1000).chain([Plan::draw(seed).setup.seed]) {
-            let mut plan = Plan::draw(seed);
+            let [mut plan, _] = Plan::draw(seed).at_both_versions();
             plan.setup.seed = timing;
             let outcome = plan.run(false);
             assert_eq!(outcome.failure, None, "plan {seed}, timing {timing}");
@@ -149,28 +147,28 @@ fn sound_copies_get_the_entries_of_an_unrepeatable_one_without_an_operator() {
 /// Bug 950. The reader cannot hear the leader, and the peers that can have no room for its questions.
 #[test]
 fn reads_end_although_the_peers_that_hear_the_leader_are_full() {
-    assert_eq!(Plan::draw(100_377_986).run(false).failure, None);
+    passes(Quorum::FIVE, 100_377_986);
 }
 
 /// Bug 1082. A damaged copy asks for a repair, and can be read again before the answer comes.
 #[test]
 fn a_late_answer_to_a_repair_does_not_replace_a_right_copy() {
-    assert_eq!(Plan::draw(160_405_115).run(false).failure, None);
+    passes(Quorum::FIVE, 160_405_115);
 }
 
 /// Bug 951. A rebuilt replica crashes between the sync that ends its recovery and the raise of its counter. Two other disks are lost.
 #[test]
 fn a_crash_at_the_end_of_a_rebuild_does_not_count_as_a_lost_disk() {
-    assert_eq!(Plan::draw(100_128_853).run(false).failure, None);
+    passes(Quorum::FIVE, 100_128_853);
 }
 
 /// Bug 1700. A shard is deleted and acquired again while its disk stalls, and a snapshot read would load the old copy.
 #[test]
 fn a_blank_replica_does_not_load_a_copy_that_is_being_deleted() {
-    assert_eq!(Plan::draw(1_009_901).run(false).failure, None);
+    passes(Quorum::FIVE, 1_009_901);
 }
 
 #[test]
 fn an_heir_may_continue_a_ballot_that_only_the_log_shows_to_have_won() {
-    assert_eq!(Plan::draw(1_010_074).run(false).failure, None);
+    passes(Quorum::FIVE, 1_010_074);
 }

@@ -64,6 +64,7 @@ impl Plan {
             conflicts: seed.is_multiple_of(5),
             strained_until: if seed % 17 == 3 { 5 * SECOND } else { 0 },
             closes_until: 0,
+            closes_often: matches!(seed % 31, 2 | 4..=8 | 20..=23),
             forecasters: match seed % 19 {
                 0..3 => Nodes::default(),
                 3..6 => Nodes::of_regions(Rng::with_seed(seed).regions(quorum)),
@@ -72,7 +73,8 @@ impl Plan {
             seed: random.u64(..),
         };
         let length = random.u64(2 * SECOND..12 * SECOND);
-        if matches!(seed % 31, 2 | 4..=8 | 20..=23) {
+        // A new cluster always closes times, and a fifth of the seeds stand for one that has yet to be upgraded.
+        if !matches!(seed % 31, 0 | 9 | 13 | 17 | 25 | 28) {
             (setup.closes_until, setup.settings.closes_times) = (length, true);
         }
         let (groups, heal_majority_first) = (random.one_of(&[1, 1, 1, 2, 2, 3, 6]), random.percent(40));
@@ -84,6 +86,16 @@ impl Plan {
             heal_majority_first,
             has_standstills,
         }
+    }
+
+    /// This plan for a cluster at version 12, which closes no times, and for one at version 13.
+    pub fn at_both_versions(self) -> [Plan; 2] {
+        [false, true].map(|closes_times| {
+            let mut plan = self.clone();
+            plan.setup.settings.closes_times = closes_times;
+            plan.setup.closes_until = if closes_times { plan.length } else { 0 };
+            plan
+        })
     }
 }
 

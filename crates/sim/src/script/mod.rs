@@ -228,6 +228,7 @@ fn setup(options: &[(String, String)], base: Option<Settings>) -> Result<Setup, 
         conflicts: false,
         strained_until: 0,
         closes_until: 0,
+        closes_often: false,
         forecasters,
         seed: 0,
     })
@@ -300,20 +301,26 @@ impl Stage {
             Command::Close(node, time) => {
                 let (shard, began) = (self.world.shard_of(self.group), self.world.now());
                 self.world.begin_close(node, shard, time);
+                self.wait(|stage| {
+                    stage.world.host(node).is_some_and(|it| it.is_closed_to_fence(shard, time))
+                })?;
+                let one = self.millis_since(began);
                 self.wait(|stage| stage.world.host(node).is_some_and(|it| it.closed_until(shard) >= time))?;
-                let tenths = (self.world.now() - began).div_ceil(100 * MILLIS);
-                return Ok(format!("{node} closes {time} within {} ms\n", tenths * 100));
+                let all = self.millis_since(began);
+                return Ok(format!(
+                    "{node} closes {time} within {one} ms, and for all groups within {all} ms\n"
+                ));
             }
             Command::BeginClose(node, time) => {
                 self.world.begin_close(node, self.world.shard_of(self.group), time)
             }
             Command::CloseToFence(node, time) => {
                 let (shard, began) = (self.world.shard_of(self.group), self.world.now());
-                while !self.world.close_to_fence(node, shard, time, self.world.now() - began)
-                    && self.world.now() < began + 5 * SECOND
-                {
+                while !self.world.close_to_fence(node, shard, time, self.world.now() - began) {
+                    (self.world.now() < began + 5 * SECOND).then_some(()).ok_or("it did not happen")?;
                     self.pass(5 * MILLIS);
                 }
+                return Ok(format!("{node} closes {time} within {} ms\n", self.millis_since(began)));
             }
             Command::ReadAt(node, time) => {
                 self.request(node, Ask::Read(Keys::ALL, Freshness::Closed(time)), true)?
@@ -436,6 +443,11 @@ impl Stage {
             self.take_replies();
         }
         Ok(())
+    }
+
+    /// It is rounded up to a tenth of a second.
+    fn millis_since(&self, began: Micros) -> u64 {
+        (self.world.now() - began).div_ceil(100 * MILLIS) * 100
     }
 
     fn take_replies(&mut self) {

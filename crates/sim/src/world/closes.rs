@@ -1,6 +1,6 @@
 //! Closes times, and checks that a closed time gains no write.
 
-use quorate_protocol::{Footprint, Freshness, Instant, Lag, Shard};
+use quorate_protocol::{Footprint, Freshness, Host, Instant, Lag, Shard};
 
 use super::{Ask, Local, MILLIS, Micros, Request, SECOND, World};
 use crate::names::{self, Node};
@@ -18,14 +18,20 @@ pub(super) struct Close {
     began: Instant,
     /// Whether single groups can be read at that time already.
     is_readable: bool,
+    /// Whether nobody waits for it.
+    is_idle: bool,
 }
 
 impl World {
     /// The node goes on with it until the time is closed, or five seconds have passed.
     pub fn begin_close(&mut self, node: Node, shard: Shard, time: u64) {
+        self.begin_any_close(node, shard, time, false);
+    }
+
+    fn begin_any_close(&mut self, node: Node, shard: Shard, time: u64, is_idle: bool) {
         if self.is_awake(node) {
             let began = self.call(node, |_, now| now);
-            self.pursue_close(node, Close { shard, time, began, is_readable: false });
+            self.pursue_close(node, Close { shard, time, began, is_readable: false, is_idle });
         }
     }
 
@@ -39,24 +45,26 @@ impl World {
 
     pub(super) fn close_at_random(&mut self) {
         for node in self.awake().iter().filter(|_| self.now() < self.setup.closes_until).collect::<Vec<_>>() {
-            if self.random.u8(..8) == 0 {
+            if self.random.u8(..if self.setup.closes_often { 8 } else { 24 }) == 0 {
                 let shard = Shard(self.random.u16(..self.setup.settings.shards));
                 // Its wall clock may show anything.
                 let time = self.now() + self.random.u64(1..SECOND);
-                self.begin_close(node, shard, time);
+                let is_idle = !self.setup.closes_often && self.random.bool();
+                self.begin_any_close(node, shard, time, is_idle);
             }
         }
     }
 
     pub(super) fn pursue_close(&mut self, node: Node, mut close: Close) {
-        let Close { shard, time, began, is_readable } = close;
+        let Close { shard, time, began, is_readable, is_idle } = close;
         if !is_readable
             && self.call(node, |host, now| host.close_to_fence(now, shard, time, began)) == Some(true)
         {
             close.is_readable = true;
             self.read_some_at(node, shard, time);
         }
-        match self.call(node, |host, now| (host.close(now, shard, time, began), now.since(began))) {
+        let step = if is_idle { Host::close_idly } else { Host::close };
+        match self.call(node, |host, now| (step(host, now, shard, time, began), now.since(began))) {
             (Some(true), _) => self.note_closed(node, shard, time),
             (Some(false), waited) if waited.as_secs() < 5 => {
                 self.schedule(node, 5 * MILLIS, Local::Close(close))

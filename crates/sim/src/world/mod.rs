@@ -54,6 +54,8 @@ pub struct Setup {
     pub strained_until: Micros,
     /// Until then, nodes close times at random.
     pub closes_until: Micros,
+    /// Whether clients ask for that all the time. Otherwise they seldom do, and nodes also do it in the background.
+    pub closes_often: bool,
     /// The nodes whose disks make forecasts. The others decline, as a real one does that is short of memory.
     pub forecasters: Nodes,
     pub seed: u64,
