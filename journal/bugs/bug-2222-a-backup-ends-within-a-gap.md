@@ -1,6 +1,6 @@
 # Bug 2222: a backup ends within a gap
 
-**This bug is open.** It is fixed only in part. The case under "The price" remains, and no fix for it has been tried yet.
+**This bug is open.** It is fixed only in part. The case under "The price" remains. No fix for it has been built.
 `known_issue_2222_a_saved_write_from_a_wrong_date_moves_no_other_groups_version_there` shows a single node's form of it: its backup does not wait for such a version, but moves all later ones there.
 
 **How it showed.** By reading, while the argument for queues in backups was written.
@@ -19,3 +19,6 @@ Now every increment's index has it, so it is stored in the same request as the i
 The images alone say enough too, but only their blocks do: each new writer would have read all blocks since the base. The format was not released, so it got a field, and its fixtures were made again. Their expected states did not change.
 
 **The price.** An image whose version is ahead of the clocks holds the backup's end back until they have passed it, now also across restarts.
+
+**Why there is no small fix.** A backup's end is one version, and promises all commits up to it. To cover a write from a wrong date it must be that high. Then either later commits go above it, as now, or they go below it and the promise is false.
+Leaving the write out would lose it in a restore. Only an end that names a slot for each group escapes all three, and that is another format of backups.

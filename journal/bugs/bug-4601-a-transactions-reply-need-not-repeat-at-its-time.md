@@ -11,4 +11,6 @@ Closing within the transaction's own check would always give a time, but would l
 
 **The test.** `a_reply_in_a_transaction_over_several_groups_repeats_at_its_time`.
 
-**The cost.** After a write in the last 15 s, such a read takes a barrier and a close more. That was not measured.
+**The cost.** After a write in the last 15 s, such a read takes a barrier and a close more. So a transaction that queries without an ancestor and then writes went from 446 ms at `7543ba6f` to 615 ms at `d8a6ed7f`, in `scripts/time_cuts.py`.
+We found that by reading the commits between those, and by timing the steps at `d8a6ed7f` on a busy machine (medians of 11). The query took 322 ms just after a write, and 147 ms once its groups had been quiet for 25 s. The commit took 316 and 309 ms.
+The difference fits a round to the farthest region (100 ms) and one to a majority (68 ms).

@@ -13,3 +13,6 @@
 **The tests** are `a_query_shows_whole_transactions_beside_a_version_in_the_future` and, for the commit, `known_issue_4603_*`.
 
 **The cost.** Such a query takes two more round trips and needs a majority, also as a snapshot read. It is refused while its results keep changing.
+
+**A second look,** on paper only, found nothing small. The commit could raise the version of each group that it has only read, with an entry there. That takes a new rule for applying, spreads the wrong date to every such group, and cannot cover a query without an ancestor, whose groups have no names.
+An export could read the groups of the future as they are, and all others at a closed time. But a transaction that spans both sorts has taken all its groups to the future, where the export would show it without the earlier writes that it has read.
