@@ -8,6 +8,6 @@
 
 **The fix.** A fetch that is not in the background gets the entries of a group with up to 64 slots, if one reply holds them. Refusals fell from 3 of 15 to none.
 
-**The test** is `a_query_at_a_time_is_answered_beside_three_cut_links`.
+**The tests** are `a_query_at_a_time_is_answered_beside_three_cut_links` and, with the first workload and no retries, `no_query_at_a_time_is_refused_beside_three_cut_links`.
 
 **The cost.** A client's first read of a small group that its region lacks fetches and executes the entries. We have not measured that.

@@ -343,7 +343,13 @@ impl<'a> Gather<'a> {
                 }
                 Ok(Gathering::Broken) => result = Err(Error::SnapshotLost),
                 Err(AttemptError::Refused(why)) => result = Err(self.router.refusal_by(node, why, false)),
-                Ok(Gathering::Declined(_) | Gathering::Locked(_) | Gathering::Forgotten) | Err(_) => {}
+                Ok(
+                    Gathering::Declined(_)
+                    | Gathering::Locked(_)
+                    | Gathering::Forgotten
+                    | Gathering::ForgottenIn(_),
+                )
+                | Err(_) => {}
             }
         }
         result
@@ -376,6 +382,11 @@ impl<'a> Gather<'a> {
                 });
             }
             let Some((node, shards, answer)) = running.next().await else { return Ok(()) };
+            let answer = match answer {
+                // Version 12 does not say where, so it counts for all.
+                Ok(Gathering::Forgotten) => Ok(Gathering::ForgottenIn(shards.clone())),
+                answer => answer,
+            };
             let declined = match answer {
                 Ok(Gathering::Done(covered)) => {
                     self.take(node, covered, None).await?;
@@ -385,9 +396,8 @@ impl<'a> Gather<'a> {
                     self.take(node, covered, Some(period)).await?;
                     continue;
                 }
-                // A node's history is as short for all its shards, whichever it has stumbled over first (bug 2482).
-                Ok(Gathering::Forgotten) => {
-                    for &shard in &shards {
+                Ok(Gathering::ForgottenIn(forgotten)) if !forgotten.is_empty() => {
+                    for &shard in &forgotten {
                         let regions = forgetful.entry(shard).or_default();
                         // This is no failure, since it brings an answer nearer.
                         if !regions.contains(node.region) {
@@ -397,7 +407,7 @@ impl<'a> Gather<'a> {
                             return Err(Error::NoHistory);
                         }
                     }
-                    shards.clone()
+                    forgotten
                 }
                 Ok(Gathering::Declined(declined)) if !declined.is_empty() => declined,
                 Err(AttemptError::Refused(why)) => return Err(router.refusal_by(node, why, false)),

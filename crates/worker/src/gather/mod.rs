@@ -97,6 +97,8 @@ pub enum Gathering {
     Locked(Vec<(GroupId, Holder)>),
     /// From version 13 on, this stands for [`Gathering::Done`]. It adds the times at which the part is true.
     Dated(Covered, Period),
+    /// From version 13 on, this stands for [`Gathering::Forgotten`]. It names the shards of such groups.
+    ForgottenIn(Vec<Shard>),
 }
 
 /// What a node keeps for queries without an ancestor.
@@ -209,7 +211,10 @@ impl Worker {
         let (found, searched) = match self.search(search, deadline).await? {
             Ok(found) => found,
             Err(Ending::Breaking) => return Ok(Ok(Gathering::Broken)),
-            Err(Ending::Forgotten) => return Ok(Ok(Gathering::Forgotten)),
+            Err(Ending::Forgotten(shards)) if self.closes_times() => {
+                return Ok(Ok(Gathering::ForgottenIn(shards)));
+            }
+            Err(Ending::Forgotten(_)) => return Ok(Ok(Gathering::Forgotten)),
             Err(Ending::Damaged(group)) => return Ok(Err(vec![group.shard(self.options().protocol.shards)])),
             Err(Ending::Failed(error)) => return self.or_fail(Err(error)),
             Err(Ending::Overrun | Ending::Abandoned | Ending::Unlisted) => return Ok(Err(shards)),

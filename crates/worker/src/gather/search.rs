@@ -1,6 +1,6 @@
 //! Searching a snapshot of many groups, on a background thread.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -62,8 +62,8 @@ pub enum Ending {
     Overrun,
     /// A group has changed on both sides of the cursor.
     Breaking,
-    /// This disk no longer has a group's state at the query's time.
-    Forgotten,
+    /// In each of these shards, this disk no longer has some group's state at the query's time.
+    Forgotten(Vec<Shard>),
     Damaged(GroupId),
     Failed(Error),
 }
@@ -101,6 +101,8 @@ struct Run<'a> {
     is_over: &'a dyn Fn() -> bool,
     collector: Collector<'a>,
     searched: FxHashSet<GroupId>,
+    /// The search goes on without these shards, only to find all that another region must cover.
+    forgotten: BTreeSet<Shard>,
     found: Found,
 }
 
@@ -125,13 +127,18 @@ impl Search {
         let signal = || if is_over() { Signal::Abandon } else { Signal::Proceed };
         let (meter, collector) = (&Meter::new(u64::MAX, &signal), Collector::new(&self.query, self.room));
         let (store, searched, found) = (&*self.shared.store, Default::default(), Default::default());
-        let mut run = Run { search: self, session, store, meter, is_over, collector, searched, found };
+        let forgotten = BTreeSet::new();
+        let mut run =
+            Run { search: self, session, store, meter, is_over, collector, searched, forgotten, found };
         if !run.follow_indexes()? {
             run.scan()?;
         }
         // An index may be newer than the snapshot, but only in these groups.
         for group in session.watch.changed().ok_or(Ending::Overrun)? {
             run.add(group, true)?;
+        }
+        if !run.forgotten.is_empty() {
+            return Err(Ending::Forgotten(run.forgotten.into_iter().collect()));
         }
         if let Some(earlier) = &self.earlier {
             run.compare_with(earlier)?;
@@ -141,8 +148,12 @@ impl Search {
 }
 
 impl Run<'_> {
+    fn shard_of(&self, group: GroupId) -> Shard {
+        group.shard(self.search.shared.options.protocol.shards)
+    }
+
     fn covers(&self, group: GroupId) -> bool {
-        self.search.shards.contains_key(&group.shard(self.search.shared.options.protocol.shards))
+        self.search.shards.contains_key(&self.shard_of(group))
     }
 
     fn check_time(&self) -> Result<(), Ending> {
@@ -173,7 +184,7 @@ impl Run<'_> {
             return Ok(());
         }
         let is_new = self.searched.insert(group);
-        if !is_new && !is_in_doubt {
+        if (!is_new && !is_in_doubt) || self.forgotten.contains(&self.shard_of(group)) {
             return self.check_time();
         }
         let ending = &Ending::of(group);
@@ -185,12 +196,23 @@ impl Run<'_> {
         }
         if is_new {
             self.found.version = version_of(&view).map_err(ending)?.unwrap_or(0).max(self.found.version);
-            let view = self.at_its_time(view)?;
+            let view = match self.at_its_time(view) {
+                Err(Ending::Forgotten(shards)) => return self.go_on_without(shards),
+                view => view?,
+            };
             if let Some(wish) = self.collector.add(group, &view, self.meter).map_err(ending)? {
                 self.store.grant(group, wish);
             }
         }
         self.check_time()
+    }
+
+    fn go_on_without(&mut self, shards: Vec<Shard>) -> Result<(), Ending> {
+        self.forgotten.extend(shards);
+        match self.forgotten.len() < self.search.shards.len() {
+            true => Ok(()),
+            false => Err(Ending::Forgotten(self.forgotten.iter().copied().collect())),
+        }
     }
 
     /// Whether a group has no results in any state. An earlier state may have entities even if this one has none, and then the
@@ -224,7 +246,7 @@ impl Run<'_> {
         let (Some(time), group) = (time, view.group()) else { return Ok(view) };
         let past = self.store.view_at(&view, time, self.is_over).map_err(Ending::of(group))?;
         self.check_time()?;
-        past.ok_or(Ending::Forgotten)
+        past.ok_or_else(|| Ending::Forgotten(vec![self.shard_of(group)]))
     }
 
     /// Searches every group that may be of the query's namespace.

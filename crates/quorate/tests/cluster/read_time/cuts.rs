@@ -11,7 +11,7 @@ use quorate_lab::{Fault, Region};
 use super::lookup;
 use crate::client::{integer, key, pb, put_noise};
 use crate::leases::FakeClock;
-use crate::open::{all_of, connect, insist, three_regions};
+use crate::open::{all_of, connect, ever, insist, three_regions};
 use crate::rig::{Rig, eventually};
 use crate::spanning::{set, sum};
 
@@ -239,14 +239,19 @@ async fn known_issue_3068_earlier_states_outlast_a_rolling_restart() {
     assert_eq!(earlier.expect("known issue 3068: it is refused"), 1);
 }
 
-/// Bug 4825. Only the leader hears a majority of the votes, and the reader cannot reach it.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_query_at_a_time_is_answered_beside_three_cut_links() {
+async fn beside_three_cut_links() -> Rig {
     let rig = Rig::start_with(|options| options.shards = Some(16)).await;
     for (a, b) in [(UsEast, UsCentral), (UsEast, UsWest), (Region::EuWest, Region::EuEast)] {
         rig.inject(Fault::Cut { a, b, one_way: false }).await;
     }
     tokio::time::sleep(Duration::from_secs(4)).await;
+    rig
+}
+
+/// Bug 4825. Only the leader hears a majority of the votes, and the reader cannot reach it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_query_at_a_time_is_answered_beside_three_cut_links() {
+    let rig = beside_three_cut_links().await;
     let (writer, reader) = (rig.client(UsEast), rig.client(UsCentral));
     let write =
         async |group, count| insist(async || writer.commit(None, vec![set("A", group, count)]).await).await;
@@ -322,4 +327,77 @@ async fn a_stale_replica_catches_up_for_a_census() {
     rig.inject(Fault::Kill { node: rig.name(UsCentral) }).await;
     tokio::time::sleep(Duration::from_secs(3)).await;
     insist(async || client.query(None, all_of("B")).await).await;
+}
+
+/// Bug 4825, as it first showed: the time is the present one, and no query is tried again.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_query_at_a_time_is_refused_beside_three_cut_links() {
+    let rig = beside_three_cut_links().await;
+    let (writer, reader) = (rig.client(UsEast), rig.client(UsCentral));
+    for group in 1..=8 {
+        let write = async || insist(async || writer.commit(None, vec![set("A", group, 1)]).await).await;
+        write().await;
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        let at = Some(ConsistencyType::ReadTime(SystemTime::now().into()));
+        let first = reader.query(at.clone(), all_of("A")).await;
+        write().await;
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        assert_eq!(
+            reader.query(at, all_of("A")).await.unwrap().entity_results,
+            first.unwrap().entity_results
+        );
+    }
+}
+
+/// Bug 5230. Each region misses the first writes of another group, and is sent its state, which has no history.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_query_at_a_time_takes_each_shard_from_a_region_that_remembers_it() {
+    let rig = three_regions(|it| it.shards = Some(256)).await;
+    let write = async |region, group, count| {
+        let client = rig.client(region);
+        insist(async || client.commit(None, vec![set("A", group, count)]).await).await
+    };
+    let time = write(UsEast, 4, 7).await.mutation_results[0].version;
+    for (group, away, writer) in [(1, UsEast, UsWest), (2, UsWest, UsCentral), (3, UsCentral, UsEast)] {
+        rig.inject(Fault::Dark { region: away }).await;
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        for count in 1..=2 {
+            write(writer, group, count).await;
+        }
+        // The state must be confirmed, and be fetched in the background.
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        rig.mend().await;
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        let client = rig.client(away);
+        insist(async || sum(&client, STRONG, "A", [group]).await).await;
+    }
+    let at = ConsistencyType::ReadTime(quorate_entity::timestamp(time as u64));
+    for region in [UsEast, UsCentral, UsWest] {
+        let client = rig.client(region);
+        let found = insist(async || client.query(Some(at.clone()), all_of("A")).await).await.entity_results;
+        assert_eq!(counts(found.iter().flat_map(|it| &it.entity)), [7].into());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 5313:")]
+async fn known_issue_5313_a_query_of_a_busy_kind_is_answered_over_slow_links() {
+    let rig = Rig::start_with(|options| options.shards = Some(8)).await;
+    let (client, writer) = (rig.client(UsEast), rig.client(UsEast));
+    insist(async || client.query(None, all_of("A")).await).await;
+    rig.inject(Fault::Dark { region: Region::EuEast }).await;
+    for region in [UsWest, Region::EuWest] {
+        rig.inject(Fault::Slow { region, ms: 600 }).await;
+    }
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    insist(async || client.query(None, all_of("A")).await).await;
+    insist(async || client.commit(None, vec![set("A", 1, 0)]).await).await;
+    let mut writing = tokio::task::JoinSet::new();
+    writing.spawn(async move {
+        for count in 1.. {
+            _ = writer.commit(None, vec![set("A", count % 8 + 1, count)]).await;
+        }
+    });
+    let is_refused = ever(async |_| client.query(None, all_of("A")).await.is_err()).await;
+    assert!(!is_refused, "known issue 5313: it is refused");
 }
