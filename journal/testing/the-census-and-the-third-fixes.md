@@ -30,7 +30,7 @@ Those of closed times have been mended since:
   The second includes the census, whose takers must each close the time and then answer. That adds 100 to 300 ms, or 1 s behind the slow link.
 - **Every script is also played with `closes_times`,** and is shaken at both versions.
 - **25 of 31 seeds close times,** in place of 10. The 15 new ones do so a third as often, and half the time as in the background, which no seed did before. Seeds that once found a bug run at both versions.
-  Fresh seeds found nothing: 30,000 in five regions, 30,000 in three, and 20,000 shaken scripts. CI draws none.
+  Fresh seeds found nothing: 30,000 in five regions, 30,000 in three, 10,000 in seven, 5,000 in one, and 20,000 shaken scripts. CI draws none.
 - **Bug 4825's first workload is a test again,** for eight rounds.
 
 ## Leads
