@@ -81,7 +81,7 @@ enum Action {
     /// Retire a lost or drained node for good, and rebuild its shards from the other regions
     ///
     /// The node's disk is written off, and its name and certificate are refused from then on. The order is
-    /// refused while the node could hold the last copy of a write.
+    /// refused while the node could hold the last copy of a write, so the other copies of its shards are read first.
     Replace {
         /// A name from `quorate cluster list`
         node: String,
@@ -133,6 +133,9 @@ pub fn run(args: Args) -> Result<()> {
         Action::Rebalance => Command::Rebalance,
     };
     let client = args.target.connect()?;
+    if let Command::Replace { node, .. } = &command {
+        read_other_copies(&client, node)?;
+    }
     client.post::<Progress>(PATH, &command)?;
     let mut list: NodeList = client.post(PATH, &Command::Pace { at_once: args.at_once })?;
     if !args.no_wait {
@@ -140,6 +143,16 @@ pub fn run(args: Args) -> Result<()> {
             .context("the moves go on; `quorate cluster rebalance` waits for them")?;
     }
     show(&list, args.json)
+}
+
+/// The order itself is refused only for damage that is known.
+fn read_other_copies(client: &Client, name: &str) -> Result<()> {
+    let nodes = client.get::<Progress>(PATH)?.nodes;
+    let has_copies = |it: &&Share| it.role != Role::Retired && it.held + it.incoming > 0;
+    let Some(retiree) = nodes.iter().filter(has_copies).find(|it| it.name == name) else { return Ok(()) };
+    let shards: usize = nodes.iter().filter(|it| it.region == retiree.region).map(|it| it.held).sum();
+    remark!("Reading the other regions' copies of the shards of {name}.");
+    crate::operator::verify::read_other_copies(client, shards.try_into()?, name)
 }
 
 /// Returns their names, once they have joined.

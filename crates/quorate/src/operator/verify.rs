@@ -4,12 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use indicatif::ProgressBar;
 use quorate_api::admin::{ClusterStatus, Finding, Verdict};
 
 use crate::client::{Client, Target};
 use crate::output::{print_json, print_table};
+
+const PARALLEL: u16 = 8;
 
 /// Compare the replicas of every group, logs and rows, by checksum, while the cluster runs.
 ///
@@ -20,7 +22,7 @@ use crate::output::{print_json, print_table};
 #[derive(clap::Args)]
 pub struct Args {
     /// How many shards to compare at once
-    #[arg(long, value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..=256))]
+    #[arg(long, value_name = "N", default_value_t = PARALLEL, value_parser = clap::value_parser!(u16).range(1..=256))]
     parallel: u16,
     /// Print the result as one JSON object
     #[arg(long)]
@@ -30,7 +32,9 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    let verdict = compare(&args.target.connect()?, args.parallel)?;
+    let client = args.target.connect()?;
+    let verdict =
+        compare(&client, client.get::<ClusterStatus>("/admin/status")?.shards, args.parallel, None)?;
     if args.json {
         print_json(&verdict)?;
     } else {
@@ -49,8 +53,14 @@ pub fn run(args: &Args) -> Result<()> {
     Ok(())
 }
 
-fn compare(client: &Client, parallel: u16) -> Result<Verdict> {
-    let shards = u32::from(client.get::<ClusterStatus>("/admin/status")?.shards);
+/// Fails unless a majority of the regions can read all that a node holds, without that node.
+pub fn read_other_copies(client: &Client, shards: u16, retiree: &str) -> Result<()> {
+    compare(client, shards, PARALLEL, Some(retiree)).map(drop)
+}
+
+fn compare(client: &Client, shards: u16, parallel: u16, retiree: Option<&str>) -> Result<Verdict> {
+    let shards = u32::from(shards);
+    let retiring = retiree.map(|name| format!("&retiring={name}")).unwrap_or_default();
     let (next, progress) = (AtomicU32::new(0), ProgressBar::new(shards.into()));
     let (run, hung) = (rand::random::<u64>(), Mutex::new(BTreeSet::<String>::new()));
     let hung = || hung.lock().expect("nothing panics under this lock");
@@ -62,8 +72,19 @@ fn compare(client: &Client, parallel: u16) -> Result<Verdict> {
             let mut next = Some("0".to_owned());
             while let Some(from) = next {
                 let without = Vec::from_iter(hung().iter().cloned()).join(",");
-                let mut part: Verdict = client
-                    .post(&format!("/admin/verify/{shard}?from={from}&without={without}&run={run}"), &())?;
+                let mut part: Verdict = client.post(
+                    &format!("/admin/verify/{shard}?from={from}&without={without}&run={run}{retiring}"),
+                    &(),
+                )?;
+                if let Some(name) = retiree.filter(|_| part.lacks_copies) {
+                    let why = Vec::from_iter(part.absent.iter().map(|(node, why)| format!("{node}: {why}")));
+                    bail!(
+                        "{name} could hold the last copy of a write in shard {shard}, because too few other copies can be \
+                         read ({}). It was not retired. Bring it back if you can, or wait until the others are whole and in \
+                         good standing. If its disk really is lost, start it with an empty one",
+                        why.join("; ")
+                    );
+                }
                 hung().extend(part.hung.drain(..));
                 next = part.next.take();
                 verdict.merge(part);
@@ -72,6 +93,8 @@ fn compare(client: &Client, parallel: u16) -> Result<Verdict> {
         }
         Ok(verdict)
     };
+    // One failure ends the command, so no further shard is begun.
+    let work = || work().inspect_err(|_| next.store(shards, Ordering::Relaxed));
     let verdict = std::thread::scope(|scope| {
         let mut total = Verdict::default();
         for worker in (0..parallel).map(|_| scope.spawn(work)).collect::<Vec<_>>() {

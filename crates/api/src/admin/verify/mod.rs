@@ -4,6 +4,7 @@
 //! The rest are watched for longer and longer, until their replicas have been seen at common slots.
 
 mod evidence;
+mod other_copies;
 mod patience;
 mod replica;
 
@@ -58,6 +59,9 @@ pub struct Verdict {
     /// The group with which the shard's next part begins, unless this was the last.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub next: Option<String>,
+    /// Too few copies could be read for a node to be retired.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_copies: bool,
 }
 
 /// A large shard takes longer than a request may, so it is asked for in parts of one survey each.
@@ -70,6 +74,8 @@ pub struct Part {
     without: String,
     /// A random number of the command's. With it, a part may take several requests, and names itself as the next meanwhile.
     run: Option<u64>,
+    /// The name of a node that is to be retired. The other copies are then only read, and only if it holds the shard.
+    retiring: Option<String>,
 }
 
 /// A group that is different, or that could not be compared.
@@ -126,10 +132,19 @@ async fn compare_part(node: Arc<Node>, shard: u16, part: Part, wait: Duration) -
     let from = part.from.as_deref().map(parse_group).transpose()?;
     let (first, last) = Shard(shard).bounds(shards);
     let first = from.map_or(first, |from| from.clamp(first, last));
-    let comparison = inquiry.compare(first, last, from.is_some());
+    let comparison = async move {
+        match part.retiring {
+            Some(name) => other_copies::read(&inquiry.node, &name, first, last, time_limit).await,
+            None => inquiry.compare(first, last, from.is_some()).await,
+        }
+    };
     let Some(run) = part.run else { return Ok(comparison.await) };
     let verdict = patience::across_requests((run, first), wait, comparison).await;
     Ok(verdict.unwrap_or_else(|| Verdict { next: Some(first.to_string()), ..Verdict::default() }))
+}
+
+fn after(group: GroupId) -> GroupId {
+    GroupId((u128::from_be_bytes(group.0) + 1).to_be_bytes())
 }
 
 struct Inquiry {
@@ -149,7 +164,7 @@ impl Inquiry {
             if through >= last {
                 return self.verdict;
             }
-            first = GroupId((u128::from_be_bytes(through.0) + 1).to_be_bytes());
+            first = after(through);
             if is_one_part {
                 return Verdict { next: Some(first.to_string()), ..self.verdict };
             }
@@ -300,7 +315,7 @@ mod tests {
         let is_compared = async |wait| {
             let (mut total, mut from) = (Verdict::default(), Some(group.to_string()));
             while from.is_some() {
-                let part = Part { from, without: String::new(), run: Some(7) };
+                let part = Part { from, without: String::new(), run: Some(7), retiring: None };
                 let mut verdict =
                     compare_part(node.clone(), node.shard_of(group).0, part, wait).await.unwrap();
                 from = verdict.next.take();
