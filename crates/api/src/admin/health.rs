@@ -8,7 +8,7 @@ use super::{Member, RegionStatus};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Health {
-    /// Every shard has all its replicas, and they are up to date. A node may be restarted.
+    /// Every shard has all its replicas, and they are up to date and hear each other. A node may be restarted.
     Healthy,
     /// All data is served, with less than the usual reserve.
     Degraded,
@@ -45,9 +45,11 @@ pub fn judge(shards: u16, regions: &[RegionStatus]) -> (Health, String) {
         all => format!("{}, and {} more nodes are in trouble", troubles[..2].join(", "), all - 2),
     };
     match lost.count() {
-        0 if fewest == regions.len() && troubles.is_empty() => {
-            (Health::Healthy, "Healthy: every region serves all data.".into())
-        }
+        // How many replicas can be spared then depends on which they are.
+        0 if fewest == regions.len() && troubles.is_empty() => match members().find_map(cut_link) {
+            Some(why) => (Health::Degraded, format!("Degraded: every shard is served, but {why}.")),
+            None => (Health::Healthy, "Healthy: every region serves all data.".into()),
+        },
         0 => {
             let spare = fewest - majority;
             (
@@ -62,6 +64,11 @@ pub fn judge(shards: u16, regions: &[RegionStatus]) -> (Health, String) {
             format!("Unavailable: {lost} of {shards} shards have no majority, since {why}."),
         ),
     }
+}
+
+fn cut_link(member: &Member) -> Option<String> {
+    let unheard = member.status.as_ref()?.unheard.as_ref()?;
+    Some(format!("{} does not hear {}", member.name, unheard.first()?))
 }
 
 fn trouble(member: &Member) -> Option<&'static str> {

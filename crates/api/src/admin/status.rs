@@ -14,7 +14,7 @@ use quorate_storage::{DamageReport, Reach};
 use serde::{Deserialize, Serialize};
 
 use super::health::CATCHING_UP;
-use super::{QUICK_TIMEOUT, Question, Refusal, ask, bad_request, region_of, symptoms};
+use super::{QUICK_TIMEOUT, Question, Refusal, ask, bad_request, name_of, region_of, symptoms};
 use crate::auth::Pass;
 use crate::metrics::{BUCKETS_MS, Calls};
 
@@ -113,6 +113,9 @@ pub struct NodeStatus {
     /// Its background work that has been failing for long, and why. Nodes of version 12 do not tell.
     #[serde(default, deserialize_with = "crate::wire::unless_absent")]
     pub failing: Option<Vec<String>>,
+    /// The nodes that it shares a shard with, and does not hear. Nodes of version 12 do not tell.
+    #[serde(default, deserialize_with = "crate::wire::unless_absent")]
+    pub unheard: Option<Vec<String>>,
 }
 
 /// A group that takes more than about 20 transactions a second.
@@ -260,8 +263,19 @@ pub async fn of_node(node: &Arc<Node>) -> NodeStatus {
         indexes,
         calls: Calls::so_far(),
         failing: Some(quorate_storage::chores::lasting_failures()),
+        unheard: Some(unheard(node, &report)),
         hot: report.hot.iter().filter(|it| it.leader == node.id().region).map(|it| hot(node, it)).collect(),
     }
+}
+
+fn unheard(node: &Node, report: &Report) -> Vec<String> {
+    let (map, me) = (node.map(), node.id());
+    let own = map.shards().filter(|&shard| map.place(shard, me.region).is_settled_at(me.number));
+    let mut peers = BTreeSet::from_iter(own.flat_map(|shard| map.holders(shard)).filter(|&it| it != me));
+    for link in report.links.iter().filter(|link| link.round_trip.is_some()) {
+        peers.remove(&link.peer);
+    }
+    peers.into_iter().map(|peer| name_of(node, peer)).collect()
 }
 
 fn hot(node: &Node, hot: &HotGroup) -> Hot {

@@ -71,6 +71,25 @@ async fn status_needs_only_one_replica_that_hears_a_majority() {
     eventually("status passes it", async || rig.try_command("status --via us-east").status.success()).await;
 }
 
+/// Bug 5280. A restart of the third region would leave no majority.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cluster_with_a_cut_link_is_not_healthy() {
+    let rig = crate::open::three_regions(|_| {}).await;
+    rig.command("status --wait 60");
+    for one_way in [false, true] {
+        rig.inject(Fault::Cut { a: UsEast, b: UsWest, one_way }).await;
+        eventually("status names the link", async || {
+            let said = String::from_utf8(rig.try_command("status --via us-central").stdout).unwrap();
+            println!("{}", said.lines().next().unwrap_or_default());
+            said.starts_with("Degraded") && said.contains("us-east-1 does not hear us-west-1")
+        })
+        .await;
+        assert_eq!(rig.try_command("status --wait 1 --via us-central").status.code(), Some(4));
+        rig.inject(Fault::Heal).await;
+        rig.command("status --wait 60");
+    }
+}
+
 pub fn fill_disk(pid: u32) {
     use rustix::process::{Pid, Resource, Rlimit, prlimit};
     let node = Pid::from_raw(pid as i32).unwrap();
