@@ -60,7 +60,19 @@ impl Layout {
         let lock = File::open(&dir)?;
         ensure!(lock.try_lock().is_ok(), "a demo is already running in {}", dir.display());
 
-        let mut saved = Saved::load(&dir.join("demo.json"))?.unwrap_or_else(|| Saved::new(options));
+        let saved = Saved::load(&dir.join("demo.json"))?;
+        let is_given = |name: &str| {
+            name == "index.yaml" && indexes.is_some() && indexes == fs::read_to_string(dir.join(name)).ok()
+        };
+        let is_in_the_way =
+            |&name: &&str| saved.is_none() && dir.join(name).symlink_metadata().is_ok() && !is_given(name);
+        if let Some(name) = ["index.yaml", "cluster.json", "restore.json"].into_iter().find(is_in_the_way) {
+            bail!(
+                "{} is no demo's folder, and a demo would take its {name}. Choose another --dir",
+                dir.display()
+            );
+        }
+        let mut saved = saved.unwrap_or_else(|| Saved::new(options));
         saved.check_against(options, &dir)?;
         ensure!(
             options.seed.is_none() || !saved.has_been_ready,
@@ -77,6 +89,8 @@ impl Layout {
         let layout = Self { dir, saved, gateways, _lock: lock, _ports: claim };
         layout.withdraw();
         if !layout.saved.has_been_ready {
+            // This comes first, since it shows whose the other files are.
+            layout.save()?;
             options.seed.as_ref().map(|seed| layout.save_seed(seed)).transpose()?;
             let usual = if layout.seed().exists() { "indexes: []\n" } else { MAIL_INDEXES };
             fs::write(layout.indexes(), indexes.as_deref().unwrap_or(usual))?;

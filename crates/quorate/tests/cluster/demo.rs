@@ -155,3 +155,15 @@ async fn a_failed_start_is_explained_and_does_not_spoil_the_folder() {
     assert!(refusal(&["--indexes", indexes.to_str().unwrap()]).contains("quorate index"));
     assert!(refusal(&["--nodes-per-region", "2"]).contains("created with"));
 }
+
+/// Bug 5381.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_demo_overwrites_no_file_of_a_folder_that_is_not_its_own() {
+    let dir = tempfile::tempdir().unwrap();
+    let (file, mut options) = (dir.path().join("index.yaml"), quorate_lab::DemoOptions::new(dir.path()));
+    std::fs::write(&file, "indexes: [] # mine").unwrap();
+    options.shards = Some(4);
+    let demo = quorate_lab::ChildDemo::start(crate::rig::BINARY.as_ref(), &options).await;
+    assert_eq!(std::fs::read_to_string(&file).unwrap(), "indexes: [] # mine");
+    assert!(demo.is_err_and(|why| why.to_string().contains("would take its index.yaml")));
+}
