@@ -49,7 +49,9 @@ impl Membership {
             self.set_apart(epoch, &census).await?;
         }
         let shards: Vec<_> = lost.iter().map(|it| (Shard(it.shard), it.leftovers.clone())).collect();
-        self.level_versions(&Vec::from_iter(census.0.keys().copied())).await?;
+        // This is no refusal: an epoch may have begun, and some nodes may have changed their version.
+        let levelled = self.level_versions(&Vec::from_iter(census.0.keys().copied())).await;
+        levelled.map_err(|why| Error::Unavailable { why: why.to_string(), sent: true })?;
         tracing::warn!(?lost, "an operator accepts that these shards may have lost writes");
         let deadline = Instant::now() + SILENT_AFTER;
         let tell = async |&node| {
