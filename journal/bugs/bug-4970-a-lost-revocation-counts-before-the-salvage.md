@@ -9,10 +9,10 @@
 **The cause.** Answers from all five regions confirm a list of tokens, however many of their disks are lost.
 
 **The fix.** No token is made while every shard is lost. So the list that the operator sees no longer grows.
+And a read needs a list that a majority of reliable books has confirmed. Answers from all five regions still do for the operator's commands, and for recovering.
 
-**What is left.** Until it is revoked again, the token makes snapshot reads, and an admin's can order the salvage. No disk that is left tells it from the operator's own, which must work for that.
-Refusing all tokens' snapshot reads in this state was not tried.
+**What is left.** Until it is revoked again, an admin's token can give the operator's commands, the salvage among them, and one that was made with `--reads-without-majority` makes snapshot reads. No disk that is left tells it from the operator's own, which must work for that.
 
-**The tests.** `a_salvage_of_three_lost_disks_brings_no_revoked_token_back`. `known_issue_4970_a_revoked_token_reads_nothing_until_the_salvage` is expected to fail.
+**The tests.** `a_salvage_of_three_lost_disks_brings_no_revoked_token_back`. `known_issue_4970_a_revoked_token_cannot_order_a_salvage` is expected to fail.
 
-**The cost.** A node that is not ready, or has no shard, asks all others before it makes a token.
+**The cost.** A node that is not ready, or has no shard, asks all others before it makes a token. With tokens, there are no snapshot reads while a majority is recovering, or waits for a salvage.

@@ -3,16 +3,16 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use quorate_protocol::Slot;
+use quorate_protocol::{Effort, Entry, Slot, TxnId};
 
 use crate::head::Head;
-use crate::write::{DedupTable, Unfinished};
-use crate::{Record, layout};
+use crate::write::{DedupTable, Unfinished, Window, apply_observed};
+use crate::{Catalog, Commit, Corrupt, MemoryRows, Mutation, Record, layout};
 
 /// The state must fit in one page.
 const MAX_BYTES: usize = 60 << 20;
 
-/// It has no entities. It keeps what other groups rely on, as far as that can be read: the transactions that it has committed
+/// It has none of the lost entities. It keeps what other groups rely on, as far as that can be read: the transactions that it has committed
 /// for them, the letters that it owes them, and which of their letters it has had.
 pub struct GivenUp {
     version: u64,
@@ -32,6 +32,17 @@ impl GivenUp {
             rows: BTreeMap::new(),
             bytes: 0,
         }
+    }
+
+    /// Has a hidden group begin with the entity that this mutation creates.
+    pub fn begin_with(&mut self, mutation: Mutation) -> Result<(), Corrupt> {
+        let commit = Commit::new(TxnId([1; 16]), 1, self.version, Default::default(), vec![mutation]);
+        let entries = [Entry { txns: [commit.into_txn()].into(), ..Entry::default() }];
+        let (empty, catalog, mut window) = (MemoryRows::default(), Catalog::default(), Window::default());
+        let keep = &mut |row: &[u8], entity: Option<&Bytes>| {
+            self.rows.extend(entity.map(|entity| (row.to_vec(), entity.clone())));
+        };
+        apply_observed(&empty, &catalog, Slot(1), &entries, Effort::Long, &mut window, keep).map(drop)
     }
 
     /// Takes note of one of the lost group's rows.
@@ -75,10 +86,10 @@ impl GivenUp {
 
 #[cfg(test)]
 mod tests {
-    use quorate_protocol::{GroupId, TxnId};
+    use quorate_protocol::GroupId;
 
     use super::*;
-    use crate::{Holder, MemoryRows, Position};
+    use crate::{Holder, Position};
 
     #[test]
     fn only_what_other_groups_rely_on_is_kept() {

@@ -17,6 +17,7 @@ use super::{Answer, QUICK_TIMEOUT, Question, Refusal, ask, diverged, from_store,
 
 /// The time allowed for reading a whole group.
 const READ_TIMEOUT: Duration = Duration::from_secs(100);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 /// What each region's node has had of the group.
@@ -52,9 +53,7 @@ async fn examine(node: &Node, group: GroupId, is_saved: bool) -> Answer<Vec<(Nod
     let question = &Question::Remains { group, is_saved };
     let look = async |holder| match ask::<(Remains, bool)>(node, holder, question, READ_TIMEOUT).await {
         Ok(answer) => Ok((holder, answer)),
-        Err(why) => {
-            Err(format!("{} may have a sound copy, and cannot be asked: {why}", name_of(node, holder)))
-        }
+        Err(why) => Err(format!("{} may have a sound copy: {why}", name_of(node, holder))),
     };
     let copies = try_join_all(node.map().holders(node.shard_of(group)).map(look)).await?;
     let last = copies.iter().map(|(_, (it, _))| it.decided).max().unwrap_or_default();
@@ -77,6 +76,14 @@ async fn examine(node: &Node, group: GroupId, is_saved: bool) -> Answer<Vec<(Nod
 
 /// This node's copy, and whether that cannot catch up.
 pub async fn remains(node: &Arc<Node>, group: GroupId, is_saved: bool) -> Answer<(Remains, bool)> {
+    // Such a store is deleted once its node has every group, and so would be as soon as this one is given up.
+    if let Some(kept) = tokio::task::block_in_place(|| node.membership().kept_stores()).first() {
+        return Err(format!(
+            "it keeps a damaged store in {}, which may have the group. Stop it, and try `quorate restore-store`. If \
+             that does not bring the group back, move its kept stores out of its data folder",
+            kept.path.display()
+        ));
+    }
     let remains = from_store(node, group, move |store| store.remains(group, is_saved)).await?;
     Ok((remains, is_lost(node, group).await))
 }
@@ -91,7 +98,10 @@ async fn is_lost(node: &Node, group: GroupId) -> bool {
 pub async fn empty(node: &Arc<Node>, group: GroupId) -> Answer<()> {
     let now =
         node.confirmed_stamp(Instant::now() + QUICK_TIMEOUT).await.map_err(|error| error.to_string())?;
-    let state = GivenUp::new(now, node.running_time());
+    let mut state = GivenUp::new(now, node.running_time());
+    if group == quorate_node::ID_COUNTER_GROUP {
+        state.begin_with(crate::datastore::restart_of_counter()).map_err(|error| error.to_string())?;
+    }
     let page = from_store(node, group, move |store| store.state_to_give_up(group, state)).await?;
     let (deadline, mut was_lost) = (Instant::now() + QUICK_TIMEOUT, false);
     loop {
@@ -117,5 +127,14 @@ pub async fn empty(node: &Arc<Node>, group: GroupId) -> Answer<()> {
         return Err("its copy has been repaired meanwhile".into());
     }
     tracing::warn!(%group, "an operator has given a lost group up, and it is empty now");
-    diverged::overrule(node, group).await.map(drop)
+    diverged::overrule(node, group).await?;
+    // A disk that has missed the order has the old rows at the same slot, and would take them for current.
+    let deadline = Instant::now() + WRITE_TIMEOUT;
+    while let Err(error) = node.membership().write_nothing(group, deadline).await {
+        if Instant::now() > deadline {
+            return Err(format!("it is empty, but could not be written: {error}"));
+        }
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+    Ok(())
 }

@@ -83,7 +83,9 @@ struct State {
     known: Arc<Known>,
     /// When the latest comparison began that confirmed the book.
     confirmed_at: Option<protocol::Instant>,
-    /// When the latest comparison ended that did not.
+    /// The same, for one that a majority of reliable books confirmed.
+    upheld_at: Option<protocol::Instant>,
+    /// When the latest comparison ended that did not confirm it.
     failed_at: Option<protocol::Instant>,
     /// When the latest comparison began that a majority answered, in good standing or not.
     compared_at: Option<protocol::Instant>,
@@ -142,8 +144,13 @@ impl Keeper {
         }
         let lost_standing = ledger.speaks_for.take_if(|_| has_doubts || !is_in_place);
         let known = Known::from(ledger);
-        let state =
-            ArcSwap::from_pointee(State { known, confirmed_at: None, failed_at: None, compared_at: None });
+        let state = ArcSwap::from_pointee(State {
+            known,
+            confirmed_at: None,
+            upheld_at: None,
+            failed_at: None,
+            compared_at: None,
+        });
         let machine_code = format!("{:032x}", rand::random::<u128>());
         let (amendments, partners, awareness) = Default::default();
         // The node's last process may have confirmed anybody's book a moment ago.
@@ -237,6 +244,11 @@ impl Keeper {
     /// Whether a majority of the regions has confirmed the book within the last [`LEASE`].
     pub fn is_confirmed(&self) -> bool {
         is_recent(self.state.load().confirmed_at)
+    }
+
+    /// Whether that took no doubtful book. Otherwise a revocation may have been lost with a majority of the disks.
+    pub fn is_upheld(&self) -> bool {
+        self.is_confirmed() && is_recent(self.state.load().upheld_at)
     }
 
     /// Whether a majority of the regions has answered within the last [`LEASE`], even if they are recovering.
@@ -402,6 +414,9 @@ impl Keeper {
                 && self.confirm(began, &map, doubts, peers(&answers)).await.is_some()
             {
                 has_confirmed = true;
+                if tally.upholds(self.node.quorum()) {
+                    self.update(|state| state.upheld_at = state.upheld_at.max(Some(began)));
+                }
                 _ = confirmed.take().map(|confirmed| confirmed.send(()));
             }
         }
@@ -607,9 +622,9 @@ async fn follow(keeper: Arc<Keeper>) {
                 keeper.spread(first).await;
             }
         }
-        let is_confirmed = tally.confirms(keeper.node.quorum());
-        // While no majority answers, other partners are tried much sooner.
-        keep_partners = !rand::random_ratio(1, if is_confirmed { ROUNDS_WITH_ONE_SHARD } else { 4 });
-        tokio::time::sleep_until(began + if is_confirmed { COMPARE_EVERY } else { RETRY_EVERY }).await;
+        let is_upheld = tally.upholds(keeper.node.quorum());
+        // While no majority in good standing answers, other partners are tried much sooner.
+        keep_partners = !rand::random_ratio(1, if is_upheld { ROUNDS_WITH_ONE_SHARD } else { 4 });
+        tokio::time::sleep_until(began + if is_upheld { COMPARE_EVERY } else { RETRY_EVERY }).await;
     }
 }

@@ -68,7 +68,11 @@ impl Pass {
     /// Checks the token against a book that a majority has confirmed. Every request does this, but for the
     /// three kinds below.
     pub async fn confirm(&self, deadline: Instant) -> Result<(), Status> {
-        let look = || self.keeper.is_confirmed().then_some(());
+        self.confirm_by(Keeper::is_confirmed, deadline).await
+    }
+
+    async fn confirm_by(&self, is_current: fn(&Keeper) -> bool, deadline: Instant) -> Result<(), Status> {
+        let look = || is_current(&self.keeper).then_some(());
         let confirmed = self.keeper.node.wait_unless_cut_off(look, deadline).await;
         self.recheck()?;
         confirmed.ok_or_else(unconfirmed)
@@ -97,18 +101,18 @@ impl Pass {
         false
     }
 
-    /// Checks the token for a snapshot read, which needs a confirmed book unless the token was made to do without.
-    pub async fn confirm_for_snapshot(&self, deadline: Instant) -> Result<(), Status> {
-        match self.grant.reads_without_majority {
+    /// Checks the token for a read, which needs an upheld book. A token can be made to do without for snapshot reads.
+    pub async fn confirm_for_read(&self, is_snapshot_read: bool, deadline: Instant) -> Result<(), Status> {
+        match is_snapshot_read && self.grant.reads_without_majority {
             true => self.confirm_unless_cut_off(deadline).await,
-            false => self.confirm(deadline).await,
+            false => self.confirm_by(Keeper::is_upheld, deadline).await,
         }
     }
 
     /// Checks the token once more before a read's result leaves. The read may have waited for seconds, and what it
     /// found may be newer than a revocation.
     pub fn recheck_for_result(&self, is_snapshot_read: bool) -> Result<(), Status> {
-        let can_tell = self.keeper.is_confirmed() || (is_snapshot_read && self.grant.reads_without_majority);
+        let can_tell = self.keeper.is_upheld() || (is_snapshot_read && self.grant.reads_without_majority);
         self.recheck()?;
         can_tell.then_some(()).ok_or_else(unconfirmed)
     }

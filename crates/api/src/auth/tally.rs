@@ -62,7 +62,12 @@ impl Tally {
 
     /// Whether one of those that answered must know of any revocation that a majority has ever stored.
     pub fn confirms(self, quorum: Quorum) -> bool {
-        self.reliable >= quorum.majority() || (self.answers == quorum.count() && self.empty < quorum.count())
+        self.upholds(quorum) || (self.answers == quorum.count() && self.empty < quorum.count())
+    }
+
+    /// Whether that holds however many disks have been lost.
+    pub fn upholds(self, quorum: Quorum) -> bool {
+        self.reliable >= quorum.majority()
     }
 }
 

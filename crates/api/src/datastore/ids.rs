@@ -184,6 +184,15 @@ fn block(origin: i64, salvage: Option<Salvage>, count: i64) -> Option<Range<i64>
     (1..=BLOCKS).contains(&count).then_some(first..first + BLOCK)
 }
 
+/// The first write to a counter that an operator has given up. The ledgers may be lost with it, so it must not count from one
+/// again. It goes on far from there, and at random, since it may have been given up before.
+pub fn restart_of_counter() -> Mutation {
+    let increment =
+        incrementing(key("Blocks", [1]), ["taken", "salted"], rand::random_range(BLOCKS / 4..BLOCKS / 2));
+    let mutation = Scope::new("quorate", "").and_then(|scope| Mutation::new(scope, increment, || 0));
+    mutation.expect("it is valid").for_group(COUNTER)
+}
+
 pub(super) fn incrementing<const N: usize>(key: pb::Key, names: [&str; N], by: i64) -> pb::Mutation {
     transforming(key, names.map(|name| (name, TransformType::Increment(integer(by)))))
 }

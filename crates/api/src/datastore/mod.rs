@@ -59,6 +59,7 @@ use envelope::Envelope;
 pub use envelope::{Part, next_field};
 pub use errors::{failed_harmlessly, invalid};
 pub use gateway::{Answer, Naming, Order, Sight};
+pub(crate) use ids::restart_of_counter;
 pub use library::Library;
 use prepare::{Action, Prepared, Sender, prepare};
 use read::Wanted;
@@ -313,7 +314,7 @@ impl Datastore {
         // The body may have taken minutes to arrive, and the call may have waited to be admitted since.
         let is_snapshot_read = prepared.is_snapshot_read;
         match pass {
-            Some(pass) if is_snapshot_read => pass.confirm_for_snapshot(deadline).await?,
+            Some(pass) if method.reads() => pass.confirm_for_read(is_snapshot_read, deadline).await?,
             Some(pass) => pass.confirm(deadline).await?,
             None => {}
         }

@@ -110,6 +110,21 @@ impl Membership {
         }
     }
 
+    /// Makes a group's log longer, and changes no entity.
+    pub async fn write_nothing(
+        &self,
+        group: quorate_protocol::GroupId,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        let txn = Commit::cancel(TxnId(rand::random()), self.node.clock.wall.running_time()).into_txn();
+        let request =
+            CommitRequest { origin: None, group, txn, is_prepaid: true, max_result_bytes: usize::MAX };
+        let commit = move |router: Rc<Router>| async move {
+            insist(deadline, || router.commit(request.clone(), deadline)).await
+        };
+        self.node.routers.call(ROUTING_WORKER, commit).await.map(drop)
+    }
+
     /// The current map, and whether the store has it. After a salvage of the map's shard, the store may have
     /// lost changes that this node already knew of. The next change then writes them back.
     async fn read_map(&self, deadline: Instant) -> Result<(ClusterMap, ReadSet, bool), Error> {
