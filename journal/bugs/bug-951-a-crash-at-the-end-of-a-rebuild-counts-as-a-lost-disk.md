@@ -33,3 +33,9 @@ Beside the latter, `only_a_disk_that_has_gone_on_from_the_last_stamp_is_spared` 
 So without a reboot, a node must have had its disk replaced, must then have started once without the new disk, and must crash in the first sync after that disk is back.
 `known_issue_951_a_crash_in_the_first_batch_on_a_disk_that_has_returned_does_not_make_it_old` in `trail.rs` shows it, and is expected to fail.
 What is left to try is to tell the counter of a new life before its first batch is written.
+Two ways to do that have been worked through on paper, and neither has been built:
+
+| Way | Why not yet |
+|---|---|
+| List the new life among the earlier ones | The order of that list is the proof. A served life behind it would make the new disk old for good |
+| Raise the counter to the new life | It must wait until the disk is known to be the node's own, must leave out a disk that only the floor proves old, and makes a disk fresh that has had one batch. That changes what may vote, to spare a disk that recovers anyway |

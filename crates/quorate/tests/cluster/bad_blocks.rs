@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use quorate_api::admin::Verdict;
+use quorate_api::admin::{NodeStatus, Verdict};
 use quorate_entity::pb;
 use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
 use quorate_lab::Region::{UsCentral, UsEast, UsWest};
@@ -75,6 +75,10 @@ fn overwrite(places: &[(PathBuf, usize)], byte: u8) {
 
 pub fn flip_in_blob(rig: &Rig, region: Region, bytes: &[u8]) {
     overwrite(&find_all(rig, region, "blob", bytes), bytes[0] ^ 1);
+}
+
+pub fn flip_in_table(rig: &Rig, region: Region, bytes: &[u8]) {
+    overwrite(&find_all(rig, region, "sst", bytes), bytes[0] ^ 1);
 }
 
 async fn repaired(rig: &Rig, region: Region) -> u64 {
@@ -255,10 +259,75 @@ async fn a_kept_store_that_has_the_last_copy_of_a_group_stays_and_can_be_put_bac
         fs::read_to_string(&node.log).unwrap().contains("so the damaged store is kept")
     })
     .await;
+    // Bug 5283.
+    eventually("the kept store is named", async || {
+        let output = rig.try_command(GIVE_UP);
+        assert!(!output.status.success(), "the group has been given up");
+        String::from_utf8_lossy(&output.stderr).contains("restore-store")
+    })
+    .await;
 
     to_nodes(&rig, &[UsEast], |node| Fault::Kill { node }).await;
     run(BINARY, "restore-store --config", &[&node.config]);
     rig.mend().await;
+    eventually("the group is served", async || read_part(&rig, UsWest, 1).await == entity).await;
+}
+
+/// Bugs 5286 and 5287. The old copy is either replaced, or stops the group until an operator chooses another.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_old_disk_shows_no_current_read_what_has_been_given_up() {
+    let rig = with_idle_groups(1, 5000, |_| {}).await;
+    let bytes = sample(&rig, 1).await;
+    let (data, snapshot) = (&rig.node(UsEast).data, &rig.demo.dir().join("snapshot"));
+    keep_one_copy(&rig, &bytes).await;
+    run("cp", "-a", &[data, snapshot]);
+    flip_in_blob(&rig, UsEast, &bytes);
+    rig.mend().await;
+    eventually("it is given up", async || rig.try_command(GIVE_UP).status.success()).await;
+    eventually("all regions have the same", async || rig.verifies()).await;
+    to_nodes(&rig, &[UsEast], |node| Fault::Kill { node }).await;
+    run("rm", "-r", &[data]);
+    run("mv", "-T", &[snapshot, data]);
+    to_nodes(&rig, &[UsEast], |node| Fault::Start { node }).await;
+    let (client, part) = (rig.client(UsEast), key(&[("Idle", 1), ("Part", 1)]));
+    let is_served = async || {
+        let found = client.lookup(STRONG, vec![part.clone()]).await;
+        found.inspect(|found| assert!(found.is_empty(), "the entity that was given up is back")).is_ok()
+    };
+    let is_ready = async || quorate_lab::get(&rig.node(UsEast).endpoint, "/readyz").await.is_ok();
+    eventually("it has recovered", async || tokio::join!(is_served(), is_ready()).1).await;
+    is_served().await;
+    eventually("all regions serve the same", async || {
+        if rig.status(UsWest).is_some_and(|it| it.stopped_groups.count > 0) {
+            rig.try_command("diverged keep Idle/1 --project test --region us-west");
+        }
+        is_served().await && rig.verifies()
+    })
+    .await;
+}
+
+/// Bug 5380. Nobody has read the group since its blocks went bad.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_last_readable_copy_is_not_retired_although_no_damage_is_known() {
+    let rig = with_idle_groups(1, 5000, |_| {}).await;
+    let (bytes, entity) = (sample(&rig, 1).await, read_part(&rig, UsEast, 1).await);
+    let heir = rig.demo.add_node(UsEast).await.unwrap().name;
+    rig.mend().await;
+    keep_one_copy(&rig, &bytes).await;
+    to_nodes(&rig, &Region::ALL[1..], |node| Fault::Start { node }).await;
+    let others = || Region::ALL[1..].iter().map(|&region| rig.status(region));
+    let is_well = |it: NodeStatus| it.not_ready.is_none() && it.damage.damaged_groups == 0;
+    eventually("the others seem well", async || others().all(|it| it.is_some_and(is_well))).await;
+    let order = format!("replace us-east-1 --with {heir} --no-wait --via us-west");
+    let refusal = rig.refusal(&order);
+    assert!(refusal.contains("last copy") && refusal.contains("damaged"), "{refusal}");
+
+    rig.mend().await;
+    eventually("the others are repaired", async || rig.verifies()).await;
+    // A silent region holds nothing up.
+    rig.inject(Fault::Dark { region: Region::EuEast }).await;
+    to_nodes(&rig, &[UsEast], |node| Fault::Kill { node }).await;
+    eventually("it is retired", async || rig.try_command(&format!("cluster {order}")).status.success()).await;
     eventually("the group is served", async || read_part(&rig, UsWest, 1).await == entity).await;
 }
 

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 
+use quorate_api::admin::{Finding, Verdict};
 use quorate_lab::Region::{EuEast, EuWest, UsCentral, UsEast, UsWest};
 use quorate_lab::{Credentials, DemoOptions, Fault, NodeInfo, Region};
 use quorate_node::Role;
@@ -11,7 +12,8 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
-use crate::bad_blocks::flip_in_blob;
+use crate::bad_blocks::{flip_in_blob, flip_in_table};
+use crate::client::{key, pb};
 use crate::membership::share;
 use crate::operator::SHARDS;
 use crate::recovery::{run, to_nodes};
@@ -31,6 +33,8 @@ struct Keeping {
     revoked: Vec<String>,
     /// Each has been allocated once, and has an entity.
     ids: BTreeSet<String>,
+    /// The ids whose entities have been given up.
+    spent: BTreeSet<String>,
 }
 
 impl Keeping {
@@ -39,8 +43,13 @@ impl Keeping {
             (options.secure, options.shards) = (true, Some(SHARDS.into()));
             adjust(options);
         });
-        let mut it =
-            Keeping { rig: rig.await, good: String::new(), revoked: Vec::new(), ids: BTreeSet::new() };
+        let mut it = Keeping {
+            rig: rig.await,
+            good: String::new(),
+            revoked: Vec::new(),
+            ids: BTreeSet::new(),
+            spent: BTreeSet::new(),
+        };
         it.good = it.token().await;
         it.revoke(it.token().await).await;
         let spare = it.rig.demo.add_node(UsWest).await.unwrap().name;
@@ -109,7 +118,7 @@ impl Keeping {
             eventually("it gives an id", async || id.insert(self.allocate(node)).is_some()).await;
             let id = id.flatten().unwrap();
             self.insist(&format!("put User/{id} name=kept {at} --token {}", self.good)).await;
-            assert!(self.ids.insert(id), "{} has given an id again", node.name);
+            assert!(!self.spent.contains(&id) && self.ids.insert(id), "{} has given an id again", node.name);
             let keys = Vec::from_iter(self.ids.iter().map(|id| format!("User/{id}"))).join(" ");
             let found = self.insist(&format!("get {keys} {at} --token {}", self.good)).await;
             assert_eq!(found.matches("kept").count(), self.ids.len(), "{found}");
@@ -137,8 +146,12 @@ impl Keeping {
     }
 
     /// Returns a token whose revocation only the three lost disks had.
-    async fn lose_a_revocation(&mut self) -> String {
-        let leaked = self.token().await;
+    async fn lose_a_revocation(&mut self, access: &str) -> String {
+        let leaked = self
+            .insist(&format!("token create app --access {access} --all-projects"))
+            .await
+            .trim()
+            .to_owned();
         self.insist("verify").await;
         to_nodes(&self.rig, &EUROPE, KILL).await;
         self.revoke(leaked.clone()).await;
@@ -262,20 +275,22 @@ async fn restoring_three_damaged_stores_keeps_everything() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "known issue 4970:")]
-async fn known_issue_4970_a_revoked_token_reads_nothing_until_the_salvage() {
+async fn known_issue_4970_a_revoked_token_cannot_order_a_salvage() {
     let mut it = Keeping::start(|_| {}).await;
-    let leaked = it.lose_a_revocation().await;
-    let read = format!("get User/{} --snapshot --via eu-east --token {leaked}", it.ids.first().unwrap());
-    let reads = crate::open::ever(async |_| it.rig.try_command(&read).status.success()).await;
+    let leaked = it.lose_a_revocation("admin").await;
+    let order = format!("{SALVAGE} --keep-tokens --no-wait --token {leaked}");
+    let is_obeyed = crate::open::ever(async |_| it.rig.try_command(&order).status.success()).await;
     drop(it);
-    assert!(!reads, "known issue 4970: it reads");
+    assert!(!is_obeyed, "known issue 4970: it is obeyed");
 }
 
 /// Bugs 3104 and 4970.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_salvage_of_three_lost_disks_brings_no_revoked_token_back() {
     let mut it = Keeping::start(|_| {}).await;
-    let leaked = it.lose_a_revocation().await;
+    let leaked = it.lose_a_revocation("write").await;
+    let read = format!("get User/{} --snapshot --via eu-east --token {leaked}", it.ids.first().unwrap());
+    it.refusal(&read, "list of tokens").await;
     let id = quorate_api::Hash::of(leaked.as_bytes()).id();
     assert!(it.refusal(SALVAGE, "--keep-tokens").await.contains(&id));
     it.refusal("token create heir --access read --all-projects --via eu-east", "No token can be made").await;
@@ -316,5 +331,70 @@ async fn choosing_a_copy_and_giving_a_group_up_keep_everything_else() {
     to_nodes(&it.rig, &Region::ALL, START).await;
     it.insist("diverged give-up User/lost --accept-data-loss").await;
     it.insist("verify").await;
+    it.check().await;
+}
+
+/// Bug 5281. The counter of ids and its ledgers are neighbours, so one bad block takes them all.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn giving_the_counter_of_ids_up_keeps_everything_and_repeats_no_id() {
+    let mut it = Keeping::start(|_| {}).await;
+    it.insist("verify").await;
+    // A start moves what the log has into tables.
+    to_nodes(&it.rig, &Region::ALL, |node| Fault::Restart { node }).await;
+    it.insist("verify").await;
+    to_nodes(&it.rig, &Region::ALL, KILL).await;
+    for region in Region::ALL {
+        it.rig.delete_old_log(region);
+        for word in ["salted", "claims"] {
+            flip_in_table(&it.rig, region, word.as_bytes());
+        }
+    }
+    to_nodes(&it.rig, &Region::ALL, START).await;
+    let mut given_up = BTreeSet::new();
+    eventually("no group is lost", async || {
+        let output = it.rig.try_command("verify --json");
+        for Finding { group, .. } in
+            serde_json::from_slice::<Verdict>(&output.stdout).unwrap_or_default().findings
+        {
+            let order = it.rig.try_command(&format!("diverged give-up {group} --accept-data-loss"));
+            given_up.extend(order.status.success().then_some(group));
+        }
+        output.status.success()
+    })
+    .await;
+    assert!(given_up.contains(&quorate_node::ID_COUNTER_GROUP.to_string()), "{given_up:?}");
+    // The block may have held entities too.
+    let partition_id = Some(pb::PartitionId { project_id: "demo".into(), ..Default::default() });
+    (it.spent, it.ids) = std::mem::take(&mut it.ids).into_iter().partition(|id| {
+        let root = pb::Key { partition_id: partition_id.clone(), ..key(&[("User", id.parse().unwrap())]) };
+        given_up.contains(&quorate_entity::group_of(&root).unwrap().to_string())
+    });
+    it.check().await;
+    it.insist("verify").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_dark_region_a_bad_block_and_a_drained_nodes_retirement_keep_everything() {
+    let mut it = Keeping::start(|_| {}).await;
+    let text = String::from_iter((0..40).map(|_| format!("{:032x}", rand::random::<u128>())));
+    it.rig.inject(Fault::Dark { region: EuWest }).await;
+    it.insist(&format!("put User/spoilt text=x{text}")).await;
+    it.revoke(it.token().await).await;
+    it.rig.inject(Fault::Heal).await;
+    it.insist("verify").await;
+
+    to_nodes(&it.rig, &[UsCentral], |node| Fault::Restart { node }).await;
+    it.insist("verify").await;
+    to_nodes(&it.rig, &[UsCentral], KILL).await;
+    flip_in_blob(&it.rig, UsCentral, &text.as_bytes()[..6]);
+    to_nodes(&it.rig, &[UsCentral], START).await;
+    it.insist("verify").await;
+    assert!(it.insist("get User/spoilt --snapshot --via us-central").await.contains(&text[..32]));
+
+    let heir = it.rig.demo.add_node(EuEast).await.unwrap().name;
+    it.insist(&format!("cluster add {heir}")).await;
+    it.insist("cluster drain eu-east-1").await;
+    it.insist("cluster replace eu-east-1").await;
+    to_nodes(&it.rig, &[EuEast], KILL).await;
     it.check().await;
 }
