@@ -30,4 +30,14 @@ Three nodes had two partitions and `memory_mib = 512`, again with no cgroup. One
 | 40 clients write about a gigabyte beside a peer with 1 Mbit/s | 1,128 | 1,114 | 400 |
 
 Without the slow peer, the last load takes 374. **We had guessed that admission's limits were what mattered, and that was wrong.** The first two loads would still end a node under a real cap of 512 MiB, so [bug 3083](../bugs/bug-3083-a-small-nodes-memory-can-be-exhausted.md) stays open.
-The limits on what one transaction may load or rewrite, on queued messages and on snapshots were not tried.
+
+## Two more limits
+
+Three nodes had the default memory, and no cgroup. Each case ran once.
+
+| Load | MiB before, and at the peak | The answers |
+|---|---|---|
+| Ten commits at once, whose transforms would each rewrite 640 MB | 61, 110 | `INVALID_ARGUMENT` for the 64 MiB |
+| 104,176 read-only transactions that were left open, on groups that nobody wrote. That is only twice the limit on snapshots | 57, 193 | All succeeded |
+
+The limits on what one transaction may load and on queued messages were not tried.

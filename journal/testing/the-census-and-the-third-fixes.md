@@ -53,7 +53,7 @@ Those of closed times have been mended since:
 | `quorate-check`, seeds 94871803 and 777135728 of bug 3064, at `d8a6ed7f` on four busy cores | Refused commits, two needless `ABORTED`, and too little progress. Not traced. Neither had that bug's refusal |
 | `quorate-check`, seed 524301697, on three busy cores | Refused commits and one needless `ABORTED`, but no gap. Not traced |
 | `quorate-check` with the census, on four cores that tests shared | Delays, needless `ABORTED`, one rollback, and a record that could not be judged. Not traced |
-| `bench rejoin` on four cores | It fails more operations than `729cc945` did. See bug 3069 |
+| `bench rejoin` on four cores | It failed more operations than `729cc945` did, but not when both ran side by side. See bug 3069 |
 | A test of compactions beside bad tables | It timed out once on a very busy machine. Not traced |
 | The mail server's test of a salvage | Since the fix of bug 3084, its set-up lost nothing |
 | The recorder's upgrade with the census | The recorder itself crashed at its start |
