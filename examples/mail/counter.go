@@ -44,7 +44,11 @@ func readCounter(tx *txn, key *datastore.Key) (c counter, err error) {
 // fit skips all UIDs that may have been given, if the counter cannot tell. It says whether that is worth saving.
 func (c *counter) fit(l *ledger) (isDue bool) {
 	if isDue = c.Validity != l.Validity; isDue {
-		c.Validity, c.NextUID = l.Validity, l.Bound
+		next := l.Bound
+		if c.Validity != 0 { // It may come from another cluster, whose UIDs this ledger knows nothing of.
+			next = max(next, (c.NextUID+lostUIDs)%highestFirstUID)
+		}
+		c.Validity, c.NextUID = l.Validity, next
 	} else if !c.isExact && c.NextUID < l.Bound || l.gone.Contains(imap.UID(c.NextUID)) {
 		c.NextUID, isDue = l.Bound, true
 	}

@@ -341,12 +341,13 @@ func TestAFolderWithoutALedgerKeepsItsUIDs(t *testing.T) {
 	address := newUser(t)
 	a := db.account(address)
 	m := &message{Body: datastore.NameKey("Body", "old", a.root), Size: len(note), Date: time.Now()}
+	const next = 3 << 29 // Far above where a new ledger would start if it overlooked the old counter.
 	keys := []*datastore.Key{a.inbox(), datastore.IDKey("Message", 5, a.inbox()), m.chunkKeys(everything)[0]}
-	must(db.client.PutMulti(t.Context(), keys, []any{&struct{ Validity, NextUID int64 }{7, 9}, m, &chunk{[]byte(note)}}))
+	must(db.client.PutMulti(t.Context(), keys, []any{&struct{ Validity, NextUID int64 }{7, next}, m, &chunk{[]byte(note)}}))
 	operate(t, "delete", "--project", demoProject, "--recursive", `Ledger/"`+address+`:INBOX"`)
 	uid, c := must(a.append(a.inbox(), newMessage(time.Now()), []byte(note))).UID, login(t, usEast, address)
 	c.has("SELECT INBOX", "t OK")
-	if c.is("UID SEARCH BODY hello", fmt.Sprint("* SEARCH 5 ", uid)); uid < 9 {
+	if c.is("UID SEARCH BODY hello", fmt.Sprint("* SEARCH 5 ", uid)); uid < next {
 		t.Error("its UID is", uid)
 	}
 }

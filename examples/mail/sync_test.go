@@ -114,6 +114,23 @@ func TestUIDsRiseWithEveryRestore(t *testing.T) {
 	}
 }
 
+// Bug 5440. The other cluster has the user already, and so a ledger that knows nothing of the imported UIDs.
+func TestAnInboxFromAnotherClusterGetsHigherUIDs(t *testing.T) {
+	t.Parallel()
+	n, export := newNode(t), t.TempDir()+"/export"
+	must(0, n.deliver(letter("early")))
+	n.inboxUIDs()
+	run(t, quorateProgram, "export", "--project", demoProject, "--output", export, "--dir", n.data)
+	must(0, n.deliver(letter("lost")))
+	before := n.inboxUIDs()
+	time.Sleep(time.Second) // Only the clock tells apart the folders of two clusters that share nothing.
+	n = newNode(t)
+	run(t, quorateProgram, "import", "--project", demoProject, export, "--dir", n.data)
+	if after := n.inboxUIDs(); after[0] <= slices.Max(before) {
+		t.Errorf("%v became %v", before, after)
+	}
+}
+
 // Bug 5262. An import writes the user first, and the folders last.
 func TestNoFolderIsReplacedDuringAnImport(t *testing.T) {
 	address, c := withNotes(t, 1)
