@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use quorate_api::admin::{NodeStatus, Verdict};
+use quorate_api::admin::{GroupLog, NodeStatus, Verdict};
 use quorate_entity::pb;
 use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
 use quorate_lab::Region::{UsCentral, UsEast, UsWest};
@@ -283,7 +283,14 @@ async fn an_old_disk_shows_no_current_read_what_has_been_given_up() {
     run("cp", "-a", &[data, snapshot]);
     flip_in_blob(&rig, UsEast, &bytes);
     rig.mend().await;
+    let applied = || {
+        let log: GroupLog = serde_json::from_str(&rig.command("log Idle/1 --project test --json")).unwrap();
+        log.replicas.iter().flat_map(|it| &it.log).map(|it| it.applied).max()
+    };
+    let before = applied();
     eventually("it is given up", async || rig.try_command(GIVE_UP).status.success()).await;
+    // The reads below meet a copy at the same slot only now and then.
+    assert!(applied() > before, "an old copy is not behind");
     eventually("all regions have the same", async || rig.verifies()).await;
     to_nodes(&rig, &[UsEast], |node| Fault::Kill { node }).await;
     run("rm", "-r", &[data]);
