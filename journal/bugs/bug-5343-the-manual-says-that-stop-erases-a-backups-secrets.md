@@ -13,4 +13,4 @@
 | Trim the logs and compact the store at `stop` | A node that is down keeps its files. The logs also hold all groups' votes and history |
 | Encrypt the section under a key in a file of its own, and delete that | Every node must get that key, so it would need a second way to replicate. Nodes of version 12 must read the section too |
 
-**The test.** There is none, since no behaviour has changed.
+**The test.** `known_issue_5343_a_stopped_backups_key_leaves_the_disk` is expected to fail.

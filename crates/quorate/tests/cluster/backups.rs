@@ -4,6 +4,7 @@ mod dates;
 mod faults;
 mod moves;
 mod procedures;
+mod secrets;
 mod store;
 
 use std::collections::BTreeSet;
