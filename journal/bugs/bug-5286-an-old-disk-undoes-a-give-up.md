@@ -13,6 +13,6 @@
 **What is left.** In 12 runs of the two scripts no current read showed an old entity, but in two the group still stopped until an operator chose a copy. That race was not traced. By reading, the node's snapshot reads can also show the old entities until the copies have been compared.
 A lasting record of the give-up, by which a replica takes an older copy for a damaged one, would end that. It was not tried.
 
-**The test** is `an_old_disk_shows_no_current_read_what_has_been_given_up`. Without the fix it fails only because the log has not grown: its reads did not meet the race in four runs. The stop has none. One that put the old disk back again and again for two minutes, and also looked for the old entity in snapshot reads, showed the bug in only one run of four.
+**The test** is `an_old_disk_shows_no_current_read_what_has_been_given_up`. Without the fix it fails only because the log has not grown: its reads did not meet the race in four runs. The stop has no steady one. One that put the old disk back again and again for two minutes, and also looked for the old entity in snapshot reads, showed the bug in only one run of four.
 
 **The cost.** One write for each group that is given up.

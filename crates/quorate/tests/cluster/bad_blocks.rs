@@ -1,5 +1,7 @@
 //! Bad blocks among the rows, in more regions than could lose their disks. No store is given up for them.
 
+mod afterwards;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 
