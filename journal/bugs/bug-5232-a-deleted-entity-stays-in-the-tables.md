@@ -7,7 +7,7 @@
 **How it showed.** The manual said that deleted data stays on disk for `history_s` and a third more. Three regions ran with `history_s = 10`. An entity of 300 random bytes was checkpointed and deleted, and one write a second followed.
 Seven minutes later, a table of every node still had those bytes, in two runs of two. No answer is wrong.
 
-With the default of an hour, a small store with one write a second lost such a value within 30 minutes. An idle `serve` then still had it, and values of 5 and 200 kB too.
+With the default of an hour, a small store with one write a second lost such a value within 30 minutes. An idle `serve` still had it after 83 minutes, and values of 5 and 200 kB too.
 
 **The cause.** The limit covers only the vote log and the snapshots. A row leaves RocksDB's files when a compaction reaches them, and only further writes bring one about.
 
