@@ -25,4 +25,7 @@ A group that is damaged, or empty in an unconfirmed state, is everybody's. Confi
 | 94871803 | Failed after 162 s, before this bug used to show. 41 calls failed in a calm spell, nearly all with `commit/turn` (bug 972), and two transactions were aborted at a silent node (bug 2551) |
 | 777135728 | Failed after 508 s, with tests on the same cores. 27 requests made no progress, with `retry/turn` and `commit/turn` |
 
+**The bug stays open.** At `73561866` the two seeds ran again, with their flags, for 15 minutes each on eight cores of their own. [Both failed](../testing/the-last-check-of-version-13.md), and both had refusals for the project's share (`medium_read/quota`).
+The project there has thousands of groups of its own, so the roster does not spare it. Reads at a time draw on the same share, and there are more of those since reads of several groups make cuts. That is a guess, and no fix was tried. No test in CI shows what is left.
+
 **The cost.** About 40 bytes a group, and one entry in a table for each write, from a node's first such query until an hour after it has last built an index or scanned. Shards beyond 1.5 million groups are read as before. `ScanGroups` still reads every project's groups.

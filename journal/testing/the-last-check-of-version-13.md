@@ -1,0 +1,19 @@
+# The last check of version 13
+
+*Two long runs of `quorate-check` on the final code. Neither found a lost write or a wrong answer, and both failed.*
+
+The code is `73561866`. Later commits change only documents. Each run had eight cores of its own, and `--length 15m --rate 800 --keep-going`. The seeds are two of those that showed [bug 3064](../bugs/bug-3064-a-small-project-pays-for-its-neighbours-groups.md), and neither was run again.
+
+| Flags | Seed | Operations | Faults | Result |
+|---|---|---|---|---|
+| `--secure` | 777135728 | 1,192,914 | 123 | **Failed:** in 14 groups, an ordinary request failed in a calm spell |
+| | 94871803 | 1,261,546 | 137 | **Failed:** the same, in 52 groups |
+
+In each run all failures fell within twelve seconds of one calm spell.
+
+- **With tokens,** eight were refusals of expensive reads, two were refusals with `commit/turn`, and four ran out of time. The nodes logged overload throughout. By then there were about ten of them, with five gateways and the check, on those eight cores.
+- **Without tokens,** 33 were refusals of expensive reads, by six nodes, and 19 ran out of time. Nearly all were queries without an ancestor or reads at a `read_time`. A node had been wiped ten seconds before, and had just recovered. Hardly any node logged overload, so busy cores do not explain this run.
+
+The refusals are those of bug 3064, which is therefore open again. Their cause was not traced further. A run that fails restores no backup, so these two judged none.
+
+[The record](the-last-record.md) and [the independent scripts](the-scripts-on-the-final-code.md) ran on the same code at the same time, each on other cores.
