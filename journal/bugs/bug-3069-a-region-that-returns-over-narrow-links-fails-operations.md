@@ -1,6 +1,6 @@
 # Bug 3069: a region that returns over narrow links fails operations
 
-**This bug is open.**
+**This bug is open.** On cores that nothing else uses, `73561866` fails about as many operations as `729cc945`.
 
 **Who found it.** The benchmarks.
 
@@ -10,7 +10,7 @@
 
 **What is left.** Since that fix, the case has been run only at a quarter of the size.
 
-**Run again, it looks worse than at `729cc945`.** `quorate bench rejoin --users 40000 --writes 600 --links 4 --partitions 2 --after-seconds 30` had four cores, which other programs used too. No answer was wrong.
+**On busy cores, it looked worse than at `729cc945`.** `quorate bench rejoin --users 40000 --writes 600 --links 4 --partitions 2 --after-seconds 30` had four cores, which other programs used too. No answer was wrong.
 
 | Nodes and gateways | Failed operations | The machine's load average at the end |
 |---|---|---|
@@ -52,6 +52,29 @@ Our guesses were tried on the first case, with one run each, and with as much no
 | Without those closes, the gateway's rules of bugs 2700 and 2553, and the fetching of a young group's entries | 5,927 |
 
 Nearly all refusals are `commit/turn` and `retry/turn`, which mean that cores are short. In the worst runs the returning node also calls itself cut off again and again. Its gateway then sends thousands of calls abroad,
-over the link that is full, and the summaries never end. That is [bug 2590](bug-2590-short-cores-hide-a-full-link-from-catching-up.md)'s circle. What is needed next is a comparison on cores that nothing else uses.
+over the link that is full, and the summaries never end. That is [bug 2590](bug-2590-short-cores-hide-a-full-link-from-catching-up.md)'s circle.
+
+**On quiet cores, the two fail about as many operations.** We ran the first command with `--seed`, under `taskset`, on a machine with 32 virtual AMD EPYC cores and no other work. Six copies of one commit ran at once, each on four cores of its own, and shared the disk.
+The commits were built with `make build`, and took turns three times. These are the operations that failed after the return:
+
+| | Seeds 10 to 15 | 20 to 25 | 30 to 35 |
+|---|---|---|---|
+| `729cc945` | 3; 1,905; 6,720; 943; 894; 2,812 | 69; 541; 8; 4,270; 381; 14 | 1,810; 1; 8,179; 1,263; 0; 0 |
+| `73561866` | 362; 4,232; 1,430; 0; 1,909; 1,353 | 0; 3,770; 2; 2,161; 0; 2,470 | 365; 7,404; 207; 96; 3,780; 176 |
+
+| In 18 runs each | `729cc945` | `73561866` |
+|---|---|---|
+| Failed operations, total / median / most | 29,813 / 718 / 8,179 | 29,717 / 859 / 7,404 |
+| Runs with none | 2 | 3 |
+| Failed calls, with those that were retried, total / median | 157,352 / 5,441 | 295,296 / 7,778 |
+| Runs whose summaries had not ended after 30 s | 5 | 6 |
+| Runs that had caught up after 30 s | 0 | 0 |
+| Wrong answers | 0 | 0 |
+
+The newer build was worse with nine seeds, and better with nine. The runs vary so much that a moderate difference would not show.
+It had nearly twice the failed calls, mostly in its worst runs. We did not look for the reason, or record the kinds of refusal.
+
+Other programs are thus not needed for the failures. After the first second of the return, the nodes of both builds took 2.1 to 2.5 of the four cores, which the gateways, the emulator and the generator shared.
+Whether more cores end the failures was not tried here.
 
 **The test** is `known_issue_3069_a_returning_region_refuses_no_commit_for_the_queue_of_its_fetches`, which is expected to fail. On a simulated link, it shows one way in which operations fail then: commits are refused while fetches keep a queue of 0.4 to 0.7 s. That queue is assumed, and the test does not show how it arises.
