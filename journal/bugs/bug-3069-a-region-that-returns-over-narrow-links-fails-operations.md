@@ -71,7 +71,7 @@ The commits were built with `make build`, and took turns three times. These are 
 | Runs that had caught up after 30 s | 0 | 0 |
 | Wrong answers | 0 | 0 |
 
-The newer build was worse with nine seeds, and better with nine. The runs vary so much that a moderate difference would not show.
+The newer build was worse with eight seeds, and better with ten. The runs vary so much that a moderate difference would not show.
 It had nearly twice the failed calls, mostly in its worst runs. We did not look for the reason, or record the kinds of refusal.
 
 Other programs are thus not needed for the failures. After the first second of the return, the nodes of both builds took 2.1 to 2.5 of the four cores, which the gateways, the emulator and the generator shared.
