@@ -519,6 +519,15 @@ mod tests {
     }
 
     #[test]
+    fn a_node_beyond_loopback_gives_notice_of_its_stop_by_default() {
+        let mut config = Config::parse(EXAMPLE, Path::new("/etc/quorate")).unwrap();
+        config.stop_notice_s = None;
+        assert_eq!(config.stop_notice(), Duration::ZERO);
+        config.client_listen = "10.0.0.1:8081".parse().unwrap();
+        assert_eq!(config.stop_notice(), Duration::from_secs(15));
+    }
+
+    #[test]
     fn mistakes_are_named() {
         for (from, to, complaint) in [
             ("shards = 256", "shards = 0", "`shards`"),
