@@ -231,12 +231,18 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Suspicions about waiting and memory](testing/suspicions-about-waiting-and-memory.md). What became of the suspicions that reviews of the protocol and the workers left.
 - [Tests that were loosened, and tests that fail on a busy machine](testing/tests-that-were-loosened.md). What became of each test that was loosened after a failure, and why some fail on a busy machine.
 - [Testing the census, and the third fixes of version 13](testing/the-census-and-the-third-fixes.md). What independent tests found, what they did not reach, and the runs that failed.
+- [The excuses of version 12](testing/the-excuses-of-version-12.md). A review of `729cc945` listed 19 places where the check or the simulator excused a fault, or a test was loosened, unsteady or never run. One is gone, seven are narrower, and eleven are still there.
 - [Testing the first fixes of version 13](testing/the-first-fixes-of-version-13.md). What independent tests found in each batch of fixes, and the runs that failed.
+- [Testing the fourth fixes of version 13](testing/the-fourth-fixes-of-version-13.md). What independent tests found, what they did not reach, and the runs that failed.
 - [The last check of version 12](testing/the-last-check-of-version-12.md). Every run of the independent review from `bea1be27` to `52453a03`, and what it found. The last code did not pass.
+- [The last check of version 13](testing/the-last-check-of-version-13.md). Two long runs of `quorate-check` on the final code. Neither found a lost write or a wrong answer, and both failed.
+- [The last record](testing/the-last-record.md). Nine runs of `73561866` lost no acknowledged write or message, and had no stale current read. They found one new wrong answer, bug 5233. [The verdicts](../../docs/promises.md) rest on them.
 - [The new node on virtual machines](testing/the-new-node-on-virtual-machines.md). Why workers and the vote log saved no CPU there, and why catching up is slow.
 - [The older scripts on version 13](testing/the-older-scripts-on-version-13.md). The scripts of earlier faults were run against `6656141e`, which is `feaa8403` with the change that became `62a8b039`. None showed a lost write or a wrong answer. The known issues 46 and 261 are still there, and the failures of 256 on full cores are not explained.
 - [The review of folding and floors](testing/the-review-of-folding-and-floors.md). What an independent review of the changes since `5d7bdb52` found, and every run that it made.
 - [The review of the fixes at the edges](testing/the-review-of-the-fixes-at-the-edges.md). An independent review tried to break the fixes for the known bugs of `c64d4c4`, and read the tests that they had changed.
 - [The review of the fixes](testing/the-review-of-the-fixes.md). What independent reviews found in the fixes for the outside audit, and in their tests.
+- [The scripts on the final code](testing/the-scripts-on-the-final-code.md). The 86 independent scripts for the bugs of `729cc945` were run twice against `73561866`. None showed its bug. Two have a set-up that can fail, and both passed once that was adapted.
 - [Variations on operators' slips and on credentials](testing/variations-on-slips-and-credentials.md). What an independent review tried with real nodes, and the five bugs that it found.
 - [The WAN emulator](testing/wan-emulator.md). Five regions on one machine, without root.
+- [What the commands claim, and the procedures' tests](testing/what-the-commands-claim.md). A reading of the operator's commands, and of which test follows each procedure of the manual.

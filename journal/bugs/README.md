@@ -555,6 +555,7 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bugs 3611 and 4111: an export or a recursive delete does not ride out a restart](bug-3611-an-export-does-not-ride-out-a-restart.md)
 - [Bug 3612: one start with a wrong date hides the backup's lag](bug-3612-a-wrong-date-hides-a-backups-lag.md)
 - [Bug 3613: a hung backup folder hangs `/metrics` and `verify`](bug-3613-a-hung-backup-folder-hangs-metrics.md)
+- [Bug 3614: a backup skips writes while it copies a shard afresh](bug-3614-a-backup-skips-writes-while-it-copies-a-shard-afresh.md)
 - [Bug 3650: a read at a time shows a state that no order has](bug-3650-a-read-at-a-time-shows-a-state-that-no-order-has.md)
 - [Bug 3651: a query reads a copy that is still locked](bug-3651-a-query-reads-a-copy-that-is-still-locked.md)
 - [Bug 3652: a replaced entity passes for a new one](bug-3652-a-replaced-entity-passes-for-a-new-one.md)
@@ -733,3 +734,41 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 5210: a read-only transaction's second query is aborted](bug-5210-a-read-only-transactions-second-query-is-aborted.md)
 - [Bug 5211: an older cursor of a query for one key is refused](bug-5211-an-older-cursor-of-a-query-for-one-key-is-refused.md)
 - [Bug 5212: a small node tells a too large aggregation to try again](bug-5212-a-small-node-tells-a-too-large-aggregation-to-try-again.md)
+- [Bug 5230: a query is told that no region has a state that most have](bug-5230-a-query-is-told-that-no-region-has-a-state-that-most-have.md)
+- [Bug 5231: a gateway refuses snapshot reads that would not go backwards](bug-5231-a-gateway-refuses-snapshot-reads-that-would-not-go-backwards.md)
+- [Bug 5232: a deleted entity stays in the tables](bug-5232-a-deleted-entity-stays-in-the-tables.md)
+- [Bug 5233: the upgrade returns before every node knows](bug-5233-the-upgrade-returns-before-every-node-knows.md)
+- [Bug 5260: mbsync misses mail after a restore to before a folder's first ledger](bug-5260-mbsync-misses-mail-after-a-restore-to-before-a-ledger.md)
+- [Bug 5261: mbsync fetches nothing after a second restore](bug-5261-mbsync-fetches-nothing-after-a-second-restore.md)
+- [Bug 5262: a CREATE during an import replaces the inbox](bug-5262-a-create-during-an-import-replaces-the-inbox.md)
+- [Bug 5263: an expunge during an import hides a copy](bug-5263-an-expunge-during-an-import-hides-a-copy.md)
+- [Bug 5264: the changelog promised that mbsync goes on after the mail server's upgrade](bug-5264-the-changelog-promised-that-mbsync-goes-on.md)
+- [Bug 5265: a UIDVALIDITY that ran ahead of the clock is given again](bug-5265-a-uidvalidity-that-ran-ahead-is-given-again.md)
+- [Bug 5270: mail bounces while a user is put back](bug-5270-mail-bounces-while-a-user-is-put-back.md)
+- [Bug 5271: mbsync can overlook a restore](bug-5271-mbsync-can-overlook-a-restore.md)
+- [Bug 5280: `status` calls a cluster with a cut link healthy](bug-5280-status-calls-a-cluster-with-a-cut-link-healthy.md)
+- [Bug 5281: a counter that is given up repeats its ids](bug-5281-a-counter-that-is-given-up-repeats-its-ids.md)
+- [Bug 5282: an export ends at a large group that it finds lost](bug-5282-an-export-ends-at-a-large-group-that-it-finds-lost.md)
+- [Bug 5283: giving a group up deletes its last copy](bug-5283-giving-a-group-up-deletes-its-last-copy.md)
+- [Bug 5284: a start whose answer is lost is called undone](bug-5284-a-start-whose-answer-is-lost-is-called-undone.md)
+- [Bug 5285: an entity that has outgrown a mutation cannot be put back](bug-5285-an-entity-that-has-outgrown-a-mutation-cannot-be-put-back.md)
+- [Bug 5286: an old disk undoes a give-up](bug-5286-an-old-disk-undoes-a-give-up.md)
+- [Bug 5287: a crash undoes a give-up](bug-5287-a-crash-undoes-a-give-up.md)
+- [Bug 5310: after a long stop a reply's read time is refused](bug-5310-after-a-long-stop-a-replys-read-time-is-refused.md)
+- [Bug 5311: a bare majority leaves old writes unclosed](bug-5311-a-bare-majority-leaves-old-writes-unclosed.md)
+- [Bug 5312: a transaction's later batch moves a whole shard into the future](bug-5312-a-transactions-later-batch-moves-a-whole-shard-into-the-future.md)
+- [Bug 5313: a query of a busy kind is refused beside slow links](bug-5313-a-query-of-a-busy-kind-is-refused-beside-slow-links.md)
+- [Bug 5314: a gateway aborts every transaction beside a slow majority](bug-5314-a-gateway-aborts-every-transaction-beside-a-slow-majority.md)
+- [Bug 5340: an import takes the last of two properties with one name](bug-5340-an-import-takes-the-last-of-two-properties-with-one-name.md)
+- [Bug 5341: a resumed export passes for a whole one](bug-5341-a-resumed-export-passes-for-a-whole-one.md)
+- [Bug 5342: status omits old gaps just after an upgrade](bug-5342-status-omits-old-gaps-just-after-an-upgrade.md)
+- [Bug 5343: the manual says that `stop` erases a backup's secrets](bug-5343-the-manual-says-that-stop-erases-a-backups-secrets.md)
+- [Bug 5344: a backup gets a gap although a disk has the writes](bug-5344-a-backup-gets-a-gap-although-a-disk-has-the-writes.md)
+- [Bug 5380: `cluster replace` retires the last readable copy](bug-5380-replace-retires-the-last-readable-copy.md)
+- [Bug 5381: a demo overwrites a foreign `index.yaml`](bug-5381-a-demo-overwrites-a-foreign-index-file.md)
+- [Bug 5382: a failed salvage says that nothing was changed](bug-5382-a-failed-salvage-says-that-nothing-was-changed.md)
+- [Bug 5400: a commit's ten seconds begin late](bug-5400-a-commits-ten-seconds-begin-late.md)
+- [Bug 5401: Java's cancellation blocks its equal commits](bug-5401-javas-cancellation-blocks-its-equal-commits.md)
+- [Bug 5402: a node that has just started refuses late](bug-5402-a-node-that-has-just-started-refuses-late.md)
+- [Bug 5440: mbsync misses mail after an import into a cluster that has the user](bug-5440-mbsync-misses-mail-after-an-import-beside-a-new-user.md)
+- [Bug 5460: a group that was given up refuses writes after a restart](bug-5460-a-group-that-was-given-up-refuses-writes-after-a-restart.md)

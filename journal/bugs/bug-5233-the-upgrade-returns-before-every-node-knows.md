@@ -11,8 +11,9 @@ It shows the old value, and a query at its `read_time` shows the new one. That h
 
 **The cause.** `Membership::upgrade` returns once the new map is chosen. A node answers by the rules of version 12 until it has that map, so by reading, the other faults of that version can show then too.
 
-**The fix.** None was tried. The command could wait until every node has the map, and otherwise say that the upgrade is unfinished.
+**The fix.** [A patch](bug-5233.patch) makes the command wait until every node has the map, and otherwise say that the upgrade is unfinished. With it, the steps above showed nothing in three runs of three.
+It is not applied, because the code had been frozen for its last check. It has had no other test.
 
-**The test.** It has none.
+**The test.** `known_issue_5233_every_node_knows_of_an_upgrade_once_it_has_returned` is expected to fail.
 
 **The cost.** None.

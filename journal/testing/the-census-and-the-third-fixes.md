@@ -35,6 +35,8 @@ Those of closed times have been mended since:
 
 ## Leads
 
+[Later work](the-fourth-fixes-of-version-13.md) has made a numbered bug of each of these but the first, which is the cost of bug 4601's fix.
+
 - A transaction that queries without an ancestor and writes took 615 ms at `d8a6ed7f` and at `5b5b04c9`, against 446 at `7543ba6f`. That is the cost of the fix of bug 4601.
 - A record had 49 queries at a `read_time` that were told that no region has the state. Nine succeeded later. That fits bug 5230.
 - Commits without an id took over 12 s at a node that had just rebooted. That was bug 5400.

@@ -31,6 +31,6 @@ This account comes from reading the code at `4869f60d` against `729cc945`. No te
 | 3140 | The tests of forks accept a refusal, use only stopped clusters' snapshots, and do not require that a map which was given up is refused. Three tests of HTTP/2 connections were removed, and nine cases of `h2spec` fail | Still there | `copies/forks.rs` has only gained tests. The tests of `crates/http2` and `api/holding.rs` have gained none. No new run of `h2spec` is recorded |
 | 3141 | The causes of bugs 1083, 1600, 2120, 2220 and 2284 were inferred, with no trace of the failing run | Still there | Their entries are unchanged |
 | 3142 | A set-up repeats a commit that timed out. `bench mail` spares messages that are still being sent. The simulator rolls three disks back only if something proves it. Bug 542's limit rose to 884 MiB. The cluster tests' audit waits out two refusals | Still there | All five: `api/expensive.rs`, `api/holding.rs`, `cluster/load.rs` and the mail benchmark are unchanged, and so is that rule in `world/faults.rs` |
-| 3143 | The independent script 151 had failed once, 1405 needed a setting, and 320 and 1300 to 1306 were not run | Narrowed | 151 [passed](the-older-scripts-on-version-13.md) at `6656141e`. No later run of 320, 1300 to 1306 or 1405 is recorded, and no test pins the default of `stop_notice_s` beyond loopback |
+| 3143 | The independent script 151 had failed once, 1405 needed a setting, and 320 and 1300 to 1306 were not run | Narrowed | 151 [passed](the-older-scripts-on-version-13.md) at `6656141e`. No later run of 320, 1300 to 1306 or 1405 is recorded. The default of `stop_notice_s` beyond loopback has since been given a test |
 
 The check also lost an excuse that the list did not have: it no longer keeps its clients away from a node whose clock has stood still. It still lets that node honour a revoked token for 5 s.

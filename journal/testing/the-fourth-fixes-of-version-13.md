@@ -4,7 +4,7 @@
 
 | Part | New bugs | Of those, caused by a fix |
 |---|---|---|
-| [A record of every promise](the-last-record.md) | 5230 to 5232 | 5231 |
+| [A record of every promise](the-last-record.md) | 5230 to 5233 | 5231 |
 | The mail server's ledgers | 5260 to 5265, 5270, 5271 | 5260 to 5262, 5264 |
 | The tools for operators | 5280 to 5287 | 5281, 5283, 5286 and 5287, all by giving a group up |
 | Reads at a time, and gateways | 5310 to 5314 | 5310 to 5313 |
@@ -41,3 +41,4 @@ By an independent reading, no test that these fixes changed is weaker. One of th
 | 6 of 25 exports in a first comparison with a model | Probably that load, which sent a message to its own key. That was not confirmed on those exports |
 | 2 of 12 runs of the scripts of bugs 5286 and 5287, and then 7 of 12 of the latter's | The group stopped. Not traced |
 | `bench rejoin` on four busy cores | See bug 3069 |
+| [Both long runs of `quorate-check`](the-last-check-of-version-13.md) | Bug 3064 |

@@ -2,7 +2,7 @@
 
 *Two long runs of `quorate-check` on the final code. Neither found a lost write or a wrong answer, and both failed.*
 
-The code is `73561866`. Later commits change only documents. Each run had eight cores of its own, and `--length 15m --rate 800 --keep-going`. The seeds are two of those that showed [bug 3064](../bugs/bug-3064-a-small-project-pays-for-its-neighbours-groups.md), and neither was run again.
+The code is `73561866`. Later commits change only documents and tests. Each run had eight cores of its own, and `--length 15m --rate 800 --keep-going`. The seeds are two of those that showed [bug 3064](../bugs/bug-3064-a-small-project-pays-for-its-neighbours-groups.md), and neither was run again.
 
 | Flags | Seed | Operations | Faults | Result |
 |---|---|---|---|---|
