@@ -35,10 +35,10 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A large group that is behind](protocol/a-large-group-that-is-behind.md). Promises that blocked links, and a bound on what a lagging replica holds.
 - [A penalty that never ended](protocol/a-penalty-that-never-ended.md). A healthy reader that never got its lease back.
 - [A stand-in keeps nothing](protocol/a-stand-in-keeps-nothing.md). A write counts for its client's region, whichever region serves it.
-- [Closed times as built](protocol/closed-times-as-built.md). The rule that came of [the design](closed-times.md) and [its review](the-review-of-closed-times.md), and where it differs from both.
+- [Closed times as built](protocol/closed-times-as-built.md). The rule that came of the design and its review, and where it differs from both.
 - [Closed times](protocol/closed-times.md). A design for versions that follow the serial order, and for times that are read only once they are closed.
 - [Catching up without hurting clients](protocol/coming-back.md). Catching up millions of groups without hurting clients.
-- [Cuts at closed times](protocol/cuts-at-closed-times.md). How reads, commits and exports use [closed times](closed-times-as-built.md), and what that costs.
+- [Cuts at closed times](protocol/cuts-at-closed-times.md). How reads, commits and exports use closed times, and what that costs.
 - [A vote forecasts its digest](protocol/forecasts.md). How the votes that choose a slot came to confirm it too, with each entry executed once.
 - [What keeps a hot group from collapsing](protocol/hot-groups.md). What one proposer, batches and many slots in flight are each worth.
 - [A region holds a lease from its first read](protocol/lease-regions-on-the-first-read.md). Learning sooner, forgetting sooner, and not forgetting at an eviction.
@@ -236,7 +236,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Testing the fourth fixes of version 13](testing/the-fourth-fixes-of-version-13.md). What independent tests found, what they did not reach, and the runs that failed.
 - [The last check of version 12](testing/the-last-check-of-version-12.md). Every run of the independent review from `bea1be27` to `52453a03`, and what it found. The last code did not pass.
 - [The last check of version 13](testing/the-last-check-of-version-13.md). Two long runs of `quorate-check` on the final code. Neither found a lost write or a wrong answer, and both failed.
-- [The last record](testing/the-last-record.md). Nine runs of `73561866` lost no acknowledged write or message, and had no stale current read. They found one new wrong answer, bug 5233. [The verdicts](../../docs/promises.md) rest on them.
+- [The last record](testing/the-last-record.md). Nine runs of `73561866` lost no acknowledged write or message, and had no stale current read. They found one new wrong answer, bug 5233. The verdicts rest on them.
 - [The new node on virtual machines](testing/the-new-node-on-virtual-machines.md). Why workers and the vote log saved no CPU there, and why catching up is slow.
 - [The older scripts on version 13](testing/the-older-scripts-on-version-13.md). The scripts of earlier faults were run against `6656141e`, which is `feaa8403` with the change that became `62a8b039`. None showed a lost write or a wrong answer. The known issues 46 and 261 are still there, and the failures of 256 on full cores are not explained.
 - [The review of folding and floors](testing/the-review-of-folding-and-floors.md). What an independent review of the changes since `5d7bdb52` found, and every run that it made.

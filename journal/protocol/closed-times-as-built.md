@@ -1,6 +1,6 @@
 # Closed times as built
 
-*The rule that came of [the design](closed-times.md) and [its review](the-review-of-closed-times.md), and where it differs from both.*
+*The rule that came of the design and its review, and where it differs from both.*
 
 [The protocol's page](../../docs/protocol.md#10-closed-times-replicafloorsrs-groupbarredrs) has the rule.
 

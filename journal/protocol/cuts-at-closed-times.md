@@ -1,6 +1,6 @@
 # Cuts at closed times
 
-*How reads, commits and exports use [closed times](closed-times-as-built.md), and what that costs.*
+*How reads, commits and exports use closed times, and what that costs.*
 
 ## The problem
 

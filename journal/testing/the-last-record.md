@@ -1,6 +1,6 @@
 # The last record
 
-*Nine runs of `73561866` lost no acknowledged write or message, and had no stale current read. They found one new wrong answer, bug 5233. [The verdicts](../../docs/promises.md) rest on them.*
+*Nine runs of `73561866` lost no acknowledged write or message, and had no stale current read. They found one new wrong answer, bug 5233. The verdicts rest on them.*
 
 [The independent recorder](an-independent-record-of-the-first-fixes.md) ran with [its patch](the-independent-recorder.patch), for 43 minutes in all, audits included. Two runs shared six cores of a busy machine, but `secure` and `upgrade2` were the only record there.
 Every run exits 1, if only for bug 4602. A call or commit over several groups counts once for each, and faults include those of gateways and orders to move.
