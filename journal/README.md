@@ -235,7 +235,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Testing the first fixes of version 13](testing/the-first-fixes-of-version-13.md). What independent tests found in each batch of fixes, and the runs that failed.
 - [Testing the fourth fixes of version 13](testing/the-fourth-fixes-of-version-13.md). What independent tests found, what they did not reach, and the runs that failed.
 - [The last check of version 12](testing/the-last-check-of-version-12.md). Every run of the independent review from `bea1be27` to `52453a03`, and what it found. The last code did not pass.
-- [The last check of version 13](testing/the-last-check-of-version-13.md). Two long runs of `quorate-check` on the final code. Neither found a lost write or a wrong answer, and both failed.
+- [The last check of version 13](testing/the-last-check-of-version-13.md). Two long runs of `quorate-check` on the final code found no lost write or wrong answer, but both failed. Four rolling upgrades passed.
 - [The last record](testing/the-last-record.md). Nine runs of `73561866` lost no acknowledged write or message, and had no stale current read. They found one new wrong answer, bug 5233. The verdicts rest on them.
 - [The new node on virtual machines](testing/the-new-node-on-virtual-machines.md). Why workers and the vote log saved no CPU there, and why catching up is slow.
 - [The older scripts on version 13](testing/the-older-scripts-on-version-13.md). The scripts of earlier faults were run against `6656141e`, which is `feaa8403` with the change that became `62a8b039`. None showed a lost write or a wrong answer. The known issues 46 and 261 are still there, and the failures of 256 on full cores are not explained.
