@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use quorate_entity::{Catalog, ProjectIndexes};
+use quorate_protocol::version::Feature;
 use quorate_protocol::{GroupId, NodeId, PerRegion, Quorum, RegionId, Shard};
 use serde::{Deserialize, Serialize};
 
@@ -132,6 +133,11 @@ impl ClusterMap {
             members,
             places,
         }
+    }
+
+    /// Whether the cluster's version allows this.
+    pub fn allows(&self, feature: Feature) -> bool {
+        feature.is_allowed_at(self.cluster_version)
     }
 
     /// How many regions the cluster has.

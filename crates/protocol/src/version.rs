@@ -7,6 +7,7 @@
 //! | 11 | The formats of the first release |
 //! | 12 | The cluster version itself, format 3 of the map, and format 5 of transactions |
 //! | 13 | Versions in the checks of queries, scans of outboxes, and the heads of restored groups that are empty |
+//! | 14 | Each [`Feature`] |
 
 use std::ops::RangeInclusive;
 use std::sync::LazyLock;
@@ -16,7 +17,35 @@ pub const FIRST: u32 = 11;
 /// The oldest version at which this release can run. It raises an older store to this when it opens it.
 pub const OLDEST: u32 = 12;
 /// The version of this release.
-const NEWEST: u32 = 13;
+const NEWEST: u32 = 14;
+
+/// Something that nodes store, send or do only once their cluster has been upgraded, because the last release does not know it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Feature {
+    /// Transactions of format 6, and the rows that only they write.
+    TransactionFormat6,
+    /// Replicas save a bound on their floors, and tell each other of it.
+    FloorReserve,
+    /// The map holds the difference between versions and the time.
+    VersionOffset,
+    /// The map holds no key and no credentials of the backup.
+    SecretsInFiles,
+    /// Nodes hear how far the backup has come, and keep their logs for it.
+    BackupHoldsTheLog,
+    /// The cursor of an unfinished batch records the rest of its request.
+    LongerCursors,
+    /// A refusal keeps its type on the way to a gateway or another node.
+    TypedRefusals,
+    /// A node refuses the direct commits that a client library may send twice.
+    DirectCommitsAreGuarded,
+}
+
+impl Feature {
+    /// Whether a cluster at this version may use it.
+    pub fn is_allowed_at(self, cluster_version: u32) -> bool {
+        cluster_version >= 14
+    }
+}
 
 /// With this variable in its environment, a process stands in for the next release, so that tests can upgrade a cluster.
 /// Only such a process opens the stores of that cluster afterwards.
