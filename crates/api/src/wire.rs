@@ -77,7 +77,7 @@ impl Head {
 #[allow(clippy::large_enum_variant, reason = "nearly every request is a call")]
 pub enum Request<'a> {
     /// Gives the token, if any, by which all later requests are judged. It may be repeated with another.
-    /// From version 13, the first is followed by the name of the gateway's clock.
+    /// The first is followed by the name of the gateway's clock.
     Hello(Option<String>),
     /// Asks for a [`Pong`].
     Ping,
@@ -97,8 +97,7 @@ pub enum Request<'a> {
         stamps: Stamps,
         /// The gateway's own region. A write counts for that, whichever region serves it.
         origin: Option<RegionId>,
-        /// Version 12 neither sends nor heeds these.
-        #[serde(deserialize_with = "unless_absent")]
+        /// What it needs because of the gateway's other calls.
         needs: Option<Needs>,
     },
     /// A request of the API that the gateway does not understand.
@@ -137,8 +136,8 @@ pub enum Reply {
     Answer(Answer),
     /// The reply to a `Foreign` request: the HTTP status, the content type and the body.
     Foreign(u16, String, Bytes),
-    /// The reply to a `Watch`, and to `MoreChanges`, and for how long after it was made it vouches for heartbeats. Version 12 does not say.
-    Changes(WatchResponse, #[serde(deserialize_with = "unless_absent")] Option<Duration>),
+    /// The reply to a `Watch`, and to `MoreChanges`, and for how long after it was made it vouches for heartbeats.
+    Changes(WatchResponse, Option<Duration>),
 }
 
 impl From<Status> for Reply {
@@ -171,8 +170,7 @@ pub struct Welcome {
     pub workers: usize,
     /// How it is.
     pub pong: Pong,
-    /// The random number that tells the cluster from its salvaged copies too. Nodes of version 12 send none.
-    #[serde(deserialize_with = "unless_absent")]
+    /// The random number that tells the cluster from its salvaged copies too.
     pub identity: Option<u128>,
 }
 
@@ -242,28 +240,4 @@ pub struct ChartedRegion {
     pub nodes: Vec<(NodeId, String)>,
     /// For each shard, the number of the node that is likeliest to serve it.
     pub holders: Vec<u16>,
-}
-
-#[cfg(test)]
-mod tests {
-    use quorate_transport::frame::decode;
-
-    use super::*;
-
-    #[test]
-    fn a_welcome_begins_with_that_of_version_12_and_either_release_reads_both() {
-        type Released = (u8, u128, NodeId, u64, usize, Pong);
-        let released: Released =
-            (1, 7, NodeId { region: RegionId::new(2), number: 3 }, 4, 5, Pong::default());
-        let released = postcard::to_stdvec(&released).unwrap();
-        let welcome_in = |frame: &[u8]| match decode(frame).unwrap() {
-            Reply::Welcome(welcome) => welcome,
-            _ => panic!("it is no welcome"),
-        };
-        let welcome = welcome_in(&released);
-        assert_eq!((welcome.cluster, welcome.workers, welcome.identity), (7, 5, None));
-        let ours = postcard::to_stdvec(&Reply::Welcome(Welcome { identity: Some(8), ..welcome })).unwrap();
-        assert_eq!(welcome_in(&ours).identity, Some(8));
-        assert_eq!(postcard::to_stdvec(&decode::<Released>(&ours).unwrap()).unwrap(), released);
-    }
 }

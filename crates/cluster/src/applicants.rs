@@ -18,11 +18,6 @@ pub struct Applicant {
     pub address: String,
 }
 
-impl Applicant {
-    /// The first version of the cluster at which nodes wait. Earlier releases let any in.
-    pub const SINCE: u32 = 13;
-}
-
 impl ClusterMap {
     /// The nodes that wait. If the section is lost, they ask again.
     pub fn applicants(&self) -> Vec<Applicant> {

@@ -6,6 +6,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use quorate_admission::{Class, Limit, Rejected};
 use quorate_cluster::Command;
+use quorate_protocol::version::Retired;
 use quorate_protocol::{NodeId, Shard};
 use quorate_route::WriteLife;
 use quorate_transport::rpc::{Client, Failure};
@@ -21,8 +22,8 @@ use crate::membership::UpgradeStep;
 /// What one worker asks a worker of another node, on a client's behalf.
 #[derive(Serialize, Deserialize)]
 pub enum WorkerRequest {
-    /// A read. With `is_overflow`, it comes from an overloaded region, and is served only if there is room to spare.
-    Read { request: Arc<ReadRequest>, is_overflow: bool },
+    /// It was a read whose answer had no time.
+    UndatedRead(Retired),
     /// A commit, with `is_overflow` as for a read.
     Commit { request: CommitRequest, is_overflow: bool },
     /// Lets a transaction's snapshot go. It gets no answer.
@@ -43,11 +44,12 @@ pub enum WorkerRequest {
     Feed(FeedRequest),
     /// Lets the feed with this number go. It gets no answer.
     CloseFeed(u64),
-    /// From version 13 on, this stands for a read. Its answer also has [`quorate_entity::Reply::holds_until`].
-    DatedRead { request: Arc<ReadRequest>, is_overflow: bool },
-    /// A check of a guard that first closes this time. It needs version 13.
+    /// A read. With `is_overflow`, it comes from an overloaded region, and is served only if there is room to spare.
+    /// Its answer is followed by [`quorate_entity::Reply::holds_until`].
+    Read { request: Arc<ReadRequest>, is_overflow: bool },
+    /// A check of a guard that first closes this time.
     CloseAndCheckGuard(u64, quorate_entity::Heed, quorate_entity::global::Cutoff, u64),
-    /// A survey at this time. It needs version 13.
+    /// A survey at this time.
     SurveyAt { request: SurveyRequest, is_overflow: bool, time: u64 },
 }
 
@@ -83,9 +85,9 @@ pub enum Service {
     ClientAddress,
     /// The rounds of the backup.
     Backup,
-    /// Confirming the last slots of a replica that has moved away, for the backup. It is asked only from version 13.
+    /// Confirming the last slots of a replica that has moved away, for the backup.
     Parting,
-    /// Reading through the log for entries that the backup lacks. It is asked only from version 13.
+    /// Reading through the log for entries that the backup lacks.
     LogSearch,
 }
 
@@ -112,9 +114,8 @@ impl WorkerRequest {
 
     fn size(&self) -> usize {
         match self {
-            WorkerRequest::Read { request, .. } | WorkerRequest::DatedRead { request, .. } => {
-                request.read.size()
-            }
+            WorkerRequest::UndatedRead(never) => match *never {},
+            WorkerRequest::Read { request, .. } => request.read.size(),
             WorkerRequest::Commit { request, .. } => request.txn.body.len(),
             WorkerRequest::Survey { request, .. } | WorkerRequest::SurveyAt { request, .. } => {
                 request.read.size()

@@ -12,10 +12,12 @@
 use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 
+use serde::{Deserialize, Serialize};
+
 /// The version of the first release. Every later release opens the stores of this version and of all since.
 pub const FIRST: u32 = 11;
 /// The oldest version at which this release can run. It raises an older store to this when it opens it.
-pub const OLDEST: u32 = 12;
+pub const OLDEST: u32 = 13;
 /// The version of this release.
 const NEWEST: u32 = 14;
 
@@ -46,6 +48,10 @@ impl Feature {
         cluster_version >= 14
     }
 }
+
+/// Stands in a variant of a message that no supported version sends, so that the later variants keep their numbers.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Retired {}
 
 /// With this variable in its environment, a process stands in for the next release, so that tests can upgrade a cluster.
 /// Only such a process opens the stores of that cluster afterwards.

@@ -22,12 +22,12 @@ pub enum Consistency {
     /// It is current, and does not skip the writes in flight that leave its answer as it is. So its slot is no older than
     /// any that has been shown before.
     Newest,
-    /// It shows the group at its last version up to this time, in microseconds since 1970. From version 13 on, its replica closes
+    /// It shows the group at its last version up to this time, in microseconds since 1970. Its replica closes
     /// that time first.
     At(u64),
-    /// It is current, and its replica closes this time first. So a write that it misses has a higher version. It needs version 13.
+    /// It is current, and its replica closes this time first. So a write that it misses has a higher version.
     Closing(u64),
-    /// It shows the group at a version that it has reached, and closes nothing. It needs version 13.
+    /// It shows the group at a version that it has reached, and closes nothing.
     Reached(u64),
 }
 

@@ -438,6 +438,10 @@ impl Transport {
             ));
         }
         let hello: Hello = decode(frame)?;
+        // The last release offers its newest version even while it runs at an older one.
+        if hello.from.membership.is_some() && *theirs.start() < version::OLDEST {
+            return refuse(&format!("the caller still runs at version {}, and it cannot", theirs.start()));
+        }
         if hello.cluster.id != self.shape.id {
             return refuse("it belongs to another cluster");
         }

@@ -34,10 +34,10 @@ struct Record {
     is_given_up: bool,
 }
 
-/// A record, and the time after which its client sends no echo, if that is known. Version 12 neither writes nor reads the time.
+/// A record, and the time after which its client sends no echo, if that is known. Lists of version 12 lack the time.
 type Listing = (Record, Option<Instant>);
 
-/// With this in the place of that time, only version 12 takes the record for given up.
+/// Lists of version 13 have this in the place of that time, in records that only version 12 was to take for given up.
 const ONLY_FOR_VERSION_12: Option<Instant> = Some(Instant(0));
 
 fn read(list: &dyn CommitList, content: [u8; 16]) -> Result<Option<Listing>, String> {
@@ -139,22 +139,6 @@ impl Echoes {
         }
         ticked?;
         list::write(list, content, 0, &Record { at: now, is_given_up: false }).map(|()| true)
-    }
-
-    /// Has a gateway of version 12 that takes the list over refuse this `content`, whose echo is expected under another name.
-    /// The next equal commit that is admitted undoes that.
-    pub fn warn_version_12(
-        &self,
-        list: &mut dyn CommitList,
-        content: [u8; 16],
-        now: Instant,
-    ) -> Result<(), String> {
-        match self.is_expected(list, content, true) {
-            true => Ok(()),
-            false => {
-                list::write(list, content, 0, &(Record { at: now, is_given_up: true }, ONLY_FOR_VERSION_12))
-            }
-        }
     }
 
     /// Whether a commit that has this `content` may be an echo, as of the last [tick](Echoes::tick).
@@ -262,8 +246,7 @@ mod tests {
         let (list, now) = (&mut List::new(), Instant(1 << 40));
         let mut echoes = Echoes::inherit(list, now);
         echoes.tick(list, now).unwrap();
-        echoes.warn_version_12(list, [1; 16], now).unwrap();
-        assert_eq!(list::read::<(Instant, bool)>(list, [1; 16]), Ok(Some((now, true))));
+        list::write(list, [1; 16], 0, &(Record { at: now, is_given_up: true }, ONLY_FOR_VERSION_12)).unwrap();
         assert!(!echoes.is_expected(list, [1; 16], false));
         let after_a_crash = Echoes::inherit(list, now + Duration::from_secs(1));
         assert!(after_a_crash.is_expected(list, [1; 16], false));

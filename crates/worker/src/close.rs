@@ -25,11 +25,6 @@ impl Driver {
 }
 
 impl Worker {
-    /// Whether the cluster's version has closed times.
-    pub fn closes_times(&self) -> bool {
-        self.shared.directory.map().cluster_version >= 13
-    }
-
     /// Closes a time for a read of a group of this worker's, which must then have [`Freshness::Closed`].
     pub(crate) async fn close_for(
         &self,

@@ -125,10 +125,9 @@ impl Worker {
             admission.admit(Request::new(Class::Commit, tenant).costing(crate::commit::FIXED_COST)).await?;
         }
         let freshness = match consistency {
-            &Consistency::At(time) if self.closes_times() => Some(Freshness::Closed(time)),
+            &Consistency::At(time) => Some(Freshness::Closed(time)),
             Consistency::Current
             | Consistency::Newest
-            | Consistency::At(_)
             | Consistency::Closing(_)
             | Consistency::Reached(_) => {
                 Some(if request.is_visiting { Freshness::Visiting } else { Freshness::Current })

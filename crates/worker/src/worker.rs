@@ -68,7 +68,6 @@ pub(crate) struct Meters {
     vigour: Vigour,
     lag: Duration,
     is_saturated: bool,
-    closes_times: bool,
 }
 
 impl Worker {
@@ -116,7 +115,6 @@ impl Worker {
             vigour: Vigour::HasRoom,
             lag: Duration::ZERO,
             is_saturated: false,
-            closes_times: false,
         };
         let (meters, lines) = (RefCell::new(meters), Default::default());
         let worker = Rc::new(Worker { index, shared, workers, drivers, admission, snapshots, meters, lines });
@@ -406,10 +404,6 @@ impl Worker {
             is_catching_up: self.drivers().any(|driver| driver.look(|host, _| host.is_catching_up())),
         };
         *self.shared.loads[self.index].lock() = load;
-        if !meters.closes_times && self.closes_times() {
-            meters.closes_times = true;
-            self.configure_hosts();
-        }
         let before = self.admission.own.look(|controller| controller.catch_up_windows());
         self.admission.own.act(|controller, now| controller.adjust(now, &load));
         if self.admission.own.look(|controller| controller.catch_up_windows()) != before {
@@ -461,8 +455,6 @@ impl Worker {
         let CatchUpWindows { catch_up, demand } = self.admission.own.look(|it| it.catch_up_windows());
         let [catch_up, demand] = [catch_up, demand].map(|window| self.options().share(window));
         self.drivers().for_each(|driver| driver.act(|host, _| host.set_windows(catch_up, demand)));
-        let closes_times = self.closes_times();
-        self.drivers().for_each(|driver| driver.act(|host, _| host.set_closes_times(closes_times)));
     }
 }
 

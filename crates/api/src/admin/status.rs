@@ -110,11 +110,9 @@ pub struct NodeStatus {
     pub calls: Calls,
     /// The hot groups among those that it leads.
     pub hot: Vec<Hot>,
-    /// Its background work that has been failing for long, and why. Nodes of version 12 do not tell.
-    #[serde(default, deserialize_with = "crate::wire::unless_absent")]
+    /// Its background work that has been failing for long, and why.
     pub failing: Option<Vec<String>>,
-    /// The nodes that it shares a shard with, and does not hear. Nodes of version 12 do not tell.
-    #[serde(default, deserialize_with = "crate::wire::unless_absent")]
+    /// The nodes that it shares a shard with, and does not hear.
     pub unheard: Option<Vec<String>>,
 }
 

@@ -75,8 +75,7 @@ impl Call<'_> {
             return Ok(body);
         }
         let read_at = async |version, read| {
-            let is_too_far_ahead = self.router.closes_times() && !self.router.may_close(version);
-            let how = if is_too_far_ahead { Consistency::Reached } else { Consistency::At };
+            let how = if self.router.may_close(version) { Consistency::At } else { Consistency::Reached };
             let request = self.stamped(ReadRequest::new(group, how(version), SnapshotUse::None, read));
             match self.router.read(request, self.deadline).await {
                 Err(Error::NoHistory | Error::Invalid(_)) => Ok(None),

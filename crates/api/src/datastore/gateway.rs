@@ -115,8 +115,7 @@ pub struct Answer {
     pub result: Result<Message, (i32, String)>,
     /// What has become of the step.
     pub report: Report,
-    /// No other replicas have had a part in it, if it is a snapshot read. Version 12 does not say.
-    #[serde(deserialize_with = "crate::wire::unless_absent")]
+    /// No other replicas have had a part in it, if it is a snapshot read.
     pub source: Option<quorate_route::Holders>,
 }
 

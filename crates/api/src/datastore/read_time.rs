@@ -52,12 +52,10 @@ impl Call<'_> {
     /// The read closes the time, and so puts all later versions above it. It therefore waits until a confirmed clock has got there.
     pub(super) async fn at(&self, time: u64) -> Result<Consistency, Status> {
         self.check_time(time)?;
-        if self.router.closes_times() {
-            let now = self.node.confirmed_stamp(self.deadline).await.map_err(errors::failed_harmlessly)?;
-            self.check_time(time)?;
-            if time > now {
-                tokio::time::sleep(Duration::from_micros((time - now).min(MAX_LEAD_MICROS))).await;
-            }
+        let now = self.node.confirmed_stamp(self.deadline).await.map_err(errors::failed_harmlessly)?;
+        self.check_time(time)?;
+        if time > now {
+            tokio::time::sleep(Duration::from_micros((time - now).min(MAX_LEAD_MICROS))).await;
         }
         Ok(Consistency::At(time))
     }
@@ -136,12 +134,11 @@ pub fn time_within(
         _ if router.keeps_times_closed() => Some(period.nearest(now.saturating_sub(RECENT_MICROS / 2)))
             .filter(|&time| router.age_counts_from(now).saturating_sub(time) < MAX_AGE_MICROS / 2)
             .unwrap_or(period.from),
-        Consistency::Snapshot if !router.closes_times() => period.from,
         _ => {
             let age = age.saturating_add(began.elapsed().as_micros() as u64 + SETTLED_AFTER_MICROS);
             let settled = now.saturating_sub(age);
             // A commit in another of its groups may still get a lower version than a recent one.
-            if router.closes_times() && period.is_empty() && period.from > settled {
+            if period.is_empty() && period.from > settled {
                 return None;
             }
             period.from.max(settled)

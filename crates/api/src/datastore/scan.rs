@@ -19,7 +19,6 @@ use crate::message::Message;
 /// A page and its last group must fit in the 4 MiB that clients accept.
 const PAGE_BYTES: u64 = 2 << 20;
 const GROUP_BYTES: usize = 1 << 20;
-const SCANS_OF_OUTBOXES_SINCE: u32 = 13;
 const SENDERS_AT_ONCE: usize = 256;
 const MARKS_AT_ONCE: usize = 64;
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -54,14 +53,8 @@ impl Call<'_> {
     pub(super) async fn scan(&self, scan: Scan) -> Result<Message, Status> {
         let Scan { read, range, groups, time, lists_messages } = scan;
         let Some(range) = range else { return Ok(Message::of(&ScanGroupsResponse::default())) };
-        // A replica of version 12 would look through all its groups, and find no message.
         let has_waited = read.scans_outboxes();
-        if has_waited && self.node.membership().versions().cluster < SCANS_OF_OUTBOXES_SINCE {
-            return Ok(Message::of(&ScanGroupsResponse::default()));
-        }
-        if self.router.closes_times() {
-            self.node.confirmed_stamp(self.deadline).await.map_err(failed_harmlessly)?;
-        }
+        self.node.confirmed_stamp(self.deadline).await.map_err(failed_harmlessly)?;
         if let Some(time) = time {
             self.check_time_of_scan(time).await?;
         }
@@ -96,11 +89,6 @@ impl Call<'_> {
 
     /// A scan may last for longer than an hour, and needs no history for the groups that stay as they were. So no time is too old.
     async fn check_time_of_scan(&self, time: u64) -> Result<(), Status> {
-        if !self.router.closes_times() {
-            return Err(Status::failed_precondition(
-                "a scan takes a read_time only after `quorate cluster upgrade`.",
-            ));
-        }
         self.at(time.max(self.node.stamp())).await.map(drop)
     }
 

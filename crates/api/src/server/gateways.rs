@@ -126,15 +126,22 @@ impl<'a> Conversation<'a> {
     }
 
     async fn run(&self, mut connection: Connection, preface: Preface) -> io::Result<()> {
+        let unfit = || {
+            Status::failed_precondition(
+                "the gateway and this node are of releases that cannot work together. Upgrade the older one.",
+            )
+        };
         if preface.version != wire::VERSION {
-            let why =
-                "the gateway and this node are of releases that cannot work together. Upgrade the older one.";
-            return timeout(HANDSHAKE, refuse(connection, Status::failed_precondition(why))).await?;
+            return timeout(HANDSHAKE, refuse(connection, unfit())).await?;
         }
         let hello = timeout(HANDSHAKE, connection.inbox.frame()).await??;
         let Ok(((Head { number, .. }, Request::Hello(token)), clock)) = postcard::take_from_bytes(&hello)
         else {
             return Err(io::ErrorKind::InvalidData.into());
+        };
+        // The stamps of a gateway that does not name its clock could be by this node's own.
+        let Ok(clock) = frame::decode(clock) else {
+            return connection.send(&(number, Reply::from(unfit()))).await;
         };
         self.show(token.as_deref());
         let identity = || self.dispatcher.backend.node.map().identity();
@@ -145,7 +152,7 @@ impl<'a> Conversation<'a> {
         }
         connection.inbox.trust();
         let (mut reading, mut writing) = (
-            pin!(self.read(connection.inbox, frame::decode(clock).ok())),
+            pin!(self.read(connection.inbox, clock)),
             pin!(self.outbox.pump_keeping(connection.writer, KEPT_BUFFER)),
         );
         let (mut calls, mut must_end, mut last_ended) = (Tasks::new(), false, uptime());
@@ -203,7 +210,7 @@ impl<'a> Conversation<'a> {
     }
 
     /// Answers warm reads, and puts the other requests in `arrived`. It ends only with an error. `clock` is the gateway's.
-    async fn read(&self, mut inbox: Inbox, clock: Option<ClockName>) -> io::Result<()> {
+    async fn read(&self, mut inbox: Inbox, clock: ClockName) -> io::Result<()> {
         loop {
             // The round that gets rid of the backlog asks for another.
             poll_fn(|_| if self.is_clogged() { Poll::Pending } else { Poll::Ready(()) }).await;
@@ -251,10 +258,9 @@ impl<'a> Conversation<'a> {
     }
 
     /// Whether the stamps by a gateway's clock count. If not, its reads are those of a direct caller.
-    fn is_witness(&self, clock: Option<ClockName>) -> bool {
+    fn is_witness(&self, clock: ClockName) -> bool {
         let node = &self.dispatcher.backend.node;
-        node.quorum() == Quorum::ONE
-            || clock.is_none_or(|clock| quorate_transport::is_witness(clock, node.id()))
+        node.quorum() == Quorum::ONE || quorate_transport::is_witness(clock, node.id())
     }
 
     /// Answers a call if it is a warm read, and the connection has room for its reply.

@@ -72,11 +72,7 @@ impl Calls {
     /// whose answers have not been read.
     pub fn note_stop(&self) {
         self.with_echoes(|echoes, list, now| {
-            self.unread
-                .lock()
-                .names()
-                .into_iter()
-                .for_each(|it| unread::expect((echoes, list), it, None, now));
+            self.unread.lock().names().into_iter().for_each(|name| echoes.expect(list, name, None, now));
             _ = echoes.stop_in_order(list, now);
         });
     }
@@ -216,9 +212,6 @@ impl Calls {
                 return Ok(false);
             }
             let admitted = echoes.admit(list, content, library.resends_when_late(), now);
-            if admitted == Ok(true) && echoes.is_expected(list, of_library(content, Library::Java), true) {
-                echoes.warn_version_12(list, content, now)?;
-            }
             if let (Ok(true), Some(delivery)) = (&admitted, followed) {
                 Unread::begin(self, content, library, delivery, call.deadline);
             }

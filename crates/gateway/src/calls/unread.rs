@@ -9,31 +9,16 @@ use std::time::{Duration, Instant};
 
 use quorate_api::{Delivery, Library, Original, Receipt, Suspect};
 use quorate_transport::uptime;
-use quorate_txn::{CommitList, Echoes};
+use quorate_txn::Echoes;
 
 use super::Calls;
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 
 /// The name under which one library's copies of a commit with this `content` are expected. No other library can send those.
-/// Given that name, it returns the content.
 pub fn of_library(mut content: [u8; 16], library: Library) -> [u8; 16] {
     content[0] ^= 1 + library as u8;
     content
-}
-
-/// Lists a copy as expected under such a `name`, perhaps only until some `end`.
-pub fn expect(
-    (echoes, list): (&mut Echoes, &mut dyn CommitList),
-    (name, library): ([u8; 16], Library),
-    end: Option<quorate_protocol::Instant>,
-    now: quorate_protocol::Instant,
-) {
-    echoes.expect(list, name, end, now);
-    // Version 12 refuses only Java's copies.
-    if library.resends_when_late() {
-        _ = echoes.warn_version_12(list, of_library(name, library), now);
-    }
 }
 
 /// That name, and a number that tells equal commits apart.
@@ -48,15 +33,14 @@ pub struct AllUnread {
 
 struct Commit {
     original: Original,
-    library: Library,
     /// When the commit list was last told of it.
     listed: quorate_protocol::Instant,
 }
 
 impl AllUnread {
-    /// Their [names](of_library) and their libraries.
-    pub fn names(&self) -> Vec<([u8; 16], Library)> {
-        self.commits.iter().map(|(&(name, _), commit)| (name, commit.library)).collect()
+    /// Their [names](of_library).
+    pub fn names(&self) -> Vec<[u8; 16]> {
+        self.commits.keys().map(|&(name, _)| name).collect()
     }
 
     /// The names of those that must be listed again now.
@@ -80,7 +64,6 @@ impl AllUnread {
 pub struct Unread {
     calls: Arc<Calls>,
     key: Key,
-    library: Library,
     will_echo: bool,
     /// No copy comes after this time.
     end: Option<quorate_protocol::Instant>,
@@ -101,7 +84,7 @@ impl Unread {
             (of_library(content, library), all.last_number)
         };
         let end = delivery.expires.get().filter(|_| library.keeps_its_deadline());
-        let unread = Unread { calls: calls.clone(), key, library, will_echo: true, end };
+        let unread = Unread { calls: calls.clone(), key, will_echo: true, end };
         let original = delivery.follow(library, move |receipt| {
             // Java's client cancels a call that has timed out just as its program would.
             let may_have_timed_out = match receipt {
@@ -111,7 +94,7 @@ impl Unread {
             };
             unread.end(may_have_timed_out && library.resends_when_late());
         });
-        calls.unread.lock().commits.insert(key, Commit { original, library, listed: uptime() });
+        calls.unread.lock().commits.insert(key, Commit { original, listed: uptime() });
     }
 
     /// Waits for the verdicts on equal commits whose clients may have left, since a copy can overtake the news of that.
@@ -142,9 +125,7 @@ impl Unread {
 impl Drop for Unread {
     fn drop(&mut self) {
         if self.will_echo {
-            self.calls.with_echoes(|echoes, list, now| {
-                expect((echoes, list), (self.key.0, self.library), self.end, now)
-            });
+            self.calls.with_echoes(|echoes, list, now| echoes.expect(list, self.key.0, self.end, now));
         }
         self.calls.unread.lock().commits.remove(&self.key);
     }

@@ -78,9 +78,6 @@ enum Question {
 impl Question {
     /// The answer is empty if there is none.
     async fn ask(&self, node: &Node, to: NodeId, patience: Duration) -> Vec<bool> {
-        if node.membership().versions().cluster < 13 {
-            return Vec::new();
-        }
         let question = postcard::to_stdvec(self).expect("a question is plain data").into();
         let reply = node.call(to, Service::Parting, question, Instant::now() + patience).await;
         reply.ok().and_then(|reply| postcard::from_bytes(&reply).ok()).unwrap_or_default()

@@ -1,7 +1,7 @@
 //! A *round*: one replica brings a shard's increments up to date.
 //!
 //! The order of its steps is what makes its time true. It reads the clock and the chain, and only then passes a barrier. So
-//! the replica knows of every write that was acknowledged by that time, and of every slot that the chain has. From version 13 it
+//! the replica knows of every write that was acknowledged by that time, and of every slot that the chain has. It
 //! also closes the time before the barrier, so that no slow clock can give a later commit a version up to it.
 
 use std::collections::BTreeSet;
@@ -184,9 +184,7 @@ impl Backups {
         let (now, running) = (self.common_time(), node.running_time());
         let time = now.max(goal.0);
         // Closing a wrong date would put all later versions there. So a clock that no other has checked closes only what versions have used.
-        let can_close = node.membership().versions().cluster >= 13;
-        let firm = if self.has_one_clock() || !can_close { goal.0 } else { time };
-        let closed = if can_close { firm } else { 0 };
+        let firm = if self.has_one_clock() { goal.0 } else { time };
         // This only spares a replica that is of no use the loading of the chain.
         if followed.chain.is_none() {
             pass_barrier(&node, shard, 0).await?;
@@ -228,7 +226,7 @@ impl Backups {
             return Ok(Progress { time: chain.time().max(covered), ..Progress::of(&chain, Some(damage)) });
         }
 
-        let unsettled = match pass_barrier(&node, shard, closed).await {
+        let unsettled = match pass_barrier(&node, shard, firm).await {
             Ok(unsettled) => unsettled,
             Err(why) => {
                 followed.chain = Some((ask.settings, chain, left_out));
@@ -250,7 +248,7 @@ impl Backups {
                 node.control().spawn(async move { (tokio::time::sleep_until(rested).await, turn) });
             }
             let Round { draft, left_out, trouble, .. } = round;
-            draft.finish(trouble.is_none(), closed)?;
+            draft.finish(trouble.is_none(), firm)?;
             Ok((chain, left_out, trouble))
         });
         let (chain, left_out, trouble) = working.await?;

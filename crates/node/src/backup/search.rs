@@ -60,7 +60,7 @@ pub async fn search_logs(
     wanted: BTreeMap<GroupId, RangeInclusive<Slot>>,
 ) -> Found {
     let age = Duration::from_micros(node.stamp().saturating_sub(chain.time()) + MAX_SKEW_MICROS);
-    if wanted.is_empty() || age > MAX_AGE || node.membership().versions().cluster < 13 {
+    if wanted.is_empty() || age > MAX_AGE {
         return Found::default();
     }
     let (found, map, deadline) = (Mutex::new(Found::default()), node.map(), Instant::now() + SEARCH_TIMEOUT);

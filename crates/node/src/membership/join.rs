@@ -91,7 +91,7 @@ impl Membership {
         {
             return Ok(());
         }
-        let enter = |map: &mut ClusterMap| match has_certificates && map.cluster_version >= Applicant::SINCE {
+        let enter = |map: &mut ClusterMap| match has_certificates {
             true => map.list_applicant(applicant),
             false => map.enrol(name, *region, address),
         };

@@ -41,14 +41,9 @@ pub enum Cut {
 }
 
 impl Router {
-    /// Whether the cluster's version has closed times.
-    pub fn closes_times(&self) -> bool {
-        self.worker().closes_times()
-    }
-
     /// Whether replicas nearly always know of a recent time that is closed. One region has nobody to contradict a wrong date.
     pub fn keeps_times_closed(&self) -> bool {
-        self.closes_times() && self.replicas().config.cluster.regions.len() > 1
+        self.replicas().config.cluster.regions.len() > 1
     }
 
     /// No commit is sent this long after its stamp, so these closes change no version.
@@ -82,17 +77,15 @@ impl Router {
 
     /// Whether a client will soon be let read at this time. Only the clock counts, or clients could raise the floors without end.
     pub fn is_near(&self, time: u64) -> bool {
-        self.closes_times() && self.clock.wall.confirmed().is_some_and(|now| time <= now + MAX_AHEAD_MICROS)
+        self.clock.wall.confirmed().is_some_and(|now| time <= now + MAX_AHEAD_MICROS)
     }
 
     /// Whether a version may be closed. Where all shards are ahead already, that does no more harm.
     pub fn may_close(&self, version: u64) -> bool {
-        self.closes_times()
-            && self
-                .clock
-                .wall
-                .confirmed()
-                .is_some_and(|now| version <= now.max(self.worker().lowest_floor()) + MAX_AHEAD_MICROS)
+        self.clock
+            .wall
+            .confirmed()
+            .is_some_and(|now| version <= now.max(self.worker().lowest_floor()) + MAX_AHEAD_MICROS)
     }
 
     /// Answers a query that has met a version [too far ahead](Cut::TooFarAhead), as a read-only transaction would.
@@ -116,7 +109,7 @@ impl Router {
 
     /// The cut for a read whose states share this period.
     pub async fn cut_for(&self, period: Period, deadline: Instant) -> Result<Cut, Error> {
-        if !self.closes_times() || !period.is_empty() {
+        if !period.is_empty() {
             return Ok(Cut::Needless);
         }
         self.clock.confirmed_stamp(deadline).await?;

@@ -47,8 +47,8 @@ struct Gather<'a> {
     deadline: Instant,
     missing: BTreeSet<Shard>,
     parts: Vec<Part>,
-    /// The times at which all those are true, unless a node of version 12 has answered.
-    period: Option<Period>,
+    /// The times at which all those are true.
+    period: Period,
     /// These count the memory of the large parts.
     permits: Vec<Permit>,
     sessions: Sessions,
@@ -111,7 +111,7 @@ impl Router {
                 deadline,
                 missing,
                 parts,
-                period: Some(Period::ALWAYS),
+                period: Period::ALWAYS,
                 permits: Vec::new(),
                 sessions,
                 guards: watch.is_some().then(Vec::new),
@@ -161,8 +161,9 @@ impl Router {
         deadline: Instant,
     ) -> Result<(Reply, Period), Error> {
         let mut gather = self.collect(query.clone(), lag, watch.as_deref(), deadline).await?;
-        if let Some(period) = gather.period.filter(|_| watch.is_none() && query.time().is_none())
-            && let cut @ (Cut::At(_) | Cut::TooFarAhead) = self.cut_for(period, deadline).await?
+        if watch.is_none()
+            && query.time().is_none()
+            && let cut @ (Cut::At(_) | Cut::TooFarAhead) = self.cut_for(gather.period, deadline).await?
         {
             drop(gather);
             let Cut::At(time) = cut else {
@@ -171,8 +172,7 @@ impl Router {
             gather =
                 Box::pin(self.collect(query.at(time), lag, None, deadline)).await.map_err(Error::of_a_cut)?;
         }
-        let period = gather.query.time().map(|time| Period { from: time, until: time }).or(gather.period);
-        let period = period.unwrap_or(Period { from: self.clock.wall.read(), until: 0 });
+        let period = gather.query.time().map_or(gather.period, |time| Period { from: time, until: time });
         let (query, parts) = (gather.query.clone(), std::mem::take(&mut gather.parts));
         let size: usize = parts.iter().map(Part::size).sum();
         let note = postcard::to_stdvec(&gather.sessions).expect("a vector grows");
@@ -292,14 +292,9 @@ impl<'a> Gather<'a> {
         let logs = self.router.settler(deadline);
         let clock = &self.router.clock;
         async move {
-            loop {
-                let answer = match node == peers.me {
-                    true => peers.worker.gather(&request, &logs, clock.wall.surely_passed(), deadline).await,
-                    false => WorkerRequest::Gather(request.clone()).ask(&peers.client, node, deadline).await,
-                };
-                let Ok(Gathering::Locked(intents)) = answer else { return answer };
-                let settling = intents.into_iter().map(|(group, holder)| settle(&logs, holder, group));
-                try_join_all(settling).await.map_err(|_| AttemptError::Elsewhere)?;
+            match node == peers.me {
+                true => peers.worker.gather(&request, &logs, clock.wall.surely_passed(), deadline).await,
+                false => WorkerRequest::Gather(request).ask(&peers.client, node, deadline).await,
             }
         }
         .boxed_local()
@@ -310,7 +305,7 @@ impl<'a> Gather<'a> {
         &mut self,
         node: NodeId,
         Covered { part, ref shards, session, guard }: Covered,
-        period: Option<Period>,
+        period: Period,
     ) -> Result<(), Error> {
         self.guards.iter_mut().for_each(|guards| guards.extend(guard.map(|number| (node, number))));
         if shards.iter().all(|shard| self.missing.contains(shard)) {
@@ -325,7 +320,7 @@ impl<'a> Gather<'a> {
                 self.router.floors.note_all_shown(shards, node, uptime());
                 shards.iter().for_each(|&shard| self.router.note_source(shard, node));
             }
-            self.period = self.period.zip(period).map(|(ours, theirs)| ours.and(theirs));
+            self.period = self.period.and(period);
             self.parts.push(part);
         }
         Ok(())
@@ -337,19 +332,12 @@ impl<'a> Gather<'a> {
         let mut result = Ok(());
         for (&(node, _), answer) in earlier.iter().zip(join_all(asked).await) {
             match answer {
-                Ok(Gathering::Done(covered)) => result = result.and(self.take(node, covered, None).await),
-                Ok(Gathering::Dated(covered, period)) => {
-                    result = result.and(self.take(node, covered, Some(period)).await)
+                Ok(Gathering::Done(covered, period)) => {
+                    result = result.and(self.take(node, covered, period).await)
                 }
                 Ok(Gathering::Broken) => result = Err(Error::SnapshotLost),
                 Err(AttemptError::Refused(why)) => result = Err(self.router.refusal_by(node, why, false)),
-                Ok(
-                    Gathering::Declined(_)
-                    | Gathering::Locked(_)
-                    | Gathering::Forgotten
-                    | Gathering::ForgottenIn(_),
-                )
-                | Err(_) => {}
+                Ok(Gathering::Declined(_) | Gathering::ForgottenIn(_)) | Err(_) => {}
             }
         }
         result
@@ -382,18 +370,9 @@ impl<'a> Gather<'a> {
                 });
             }
             let Some((node, shards, answer)) = running.next().await else { return Ok(()) };
-            let answer = match answer {
-                // Version 12 does not say where, so it counts for all.
-                Ok(Gathering::Forgotten) => Ok(Gathering::ForgottenIn(shards.clone())),
-                answer => answer,
-            };
             let declined = match answer {
-                Ok(Gathering::Done(covered)) => {
-                    self.take(node, covered, None).await?;
-                    continue;
-                }
-                Ok(Gathering::Dated(covered, period)) => {
-                    self.take(node, covered, Some(period)).await?;
+                Ok(Gathering::Done(covered, period)) => {
+                    self.take(node, covered, period).await?;
                     continue;
                 }
                 Ok(Gathering::ForgottenIn(forgotten)) if !forgotten.is_empty() => {

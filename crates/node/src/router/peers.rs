@@ -102,14 +102,8 @@ impl Replicas for Peers {
         let request = request.clone();
         // The reply must be counted when it arrives, which may be seconds before its connection's task runs.
         let asking = async move {
-            let ((mut reply, snapshot), holds_until): (ReadResult, u64) = match worker.closes_times() {
-                true => {
-                    WorkerRequest::DatedRead { request, is_overflow }.ask(&client, node, deadline).await?
-                }
-                false => {
-                    (WorkerRequest::Read { request, is_overflow }.ask(&client, node, deadline).await?, 0)
-                }
-            };
+            let ((mut reply, snapshot), holds_until): (ReadResult, u64) =
+                WorkerRequest::Read { request, is_overflow }.ask(&client, node, deadline).await?;
             reply.holds_until = holds_until;
             reply.body = worker.count_reply(tenant, reply.body).await?;
             Ok((reply, snapshot))

@@ -10,16 +10,11 @@ use quorate_protocol::NodeId;
 use quorate_route::WriteLife;
 use quorate_transport::frame::Connection;
 use quorate_transport::rpc::{self, Responder};
-use quorate_txn::spanning::Checked;
 use quorate_worker::{AttemptError, Gathering, Permit, Survey, count_refusal};
 use tokio::task::spawn_local;
 
 use super::Router;
 use crate::peer_rpc::{WorkerRequest, failure};
-
-/// From this version of the cluster on, a guard's check tells other nodes the version that its query has read. A node of `729cc945`
-/// takes the first answer with a version for the whole result, even if another node has found a change.
-const GUARDS_TELL_VERSIONS: u32 = 13;
 
 /// The refusal of an answer that its connection is too slow for.
 fn no_room() -> AttemptError {
@@ -46,14 +41,12 @@ impl Router {
         let holds = size + quorate_admission::TASK_BYTES / 2;
         let forwarded =
             |tenant| Request::new(Class::Forwarded, tenant).holding(holds).costing(1).by(deadline);
-        let is_dated = matches!(request, WorkerRequest::DatedRead { .. });
         let time = match request {
             WorkerRequest::CloseAndCheckGuard(.., time) | WorkerRequest::SurveyAt { time, .. } => Some(time),
             _ => None,
         };
         match request {
-            WorkerRequest::Read { request, is_overflow }
-            | WorkerRequest::DatedRead { request, is_overflow } => {
+            WorkerRequest::Read { request, is_overflow } => {
                 let mut request = Arc::unwrap_or_clone(request).stamped(self.replicas().me, stamp);
                 request.is_visiting = peer.region != self.replicas().me.region;
                 let (request, mut _permit) = (Arc::new(request), None);
@@ -63,9 +56,6 @@ impl Router {
                 };
                 if let Some(answer) = responder.unless_abandoned(reading).await {
                     let bytes = answer.as_ref().map_or(0, |(reply, _)| reply.body.len());
-                    if !is_dated {
-                        return Box::pin(responder.send_when_drained(bytes, answer, || Err(no_room()))).await;
-                    }
                     let holds_until = answer.as_ref().map_or(0, |(reply, _)| reply.holds_until);
                     let answer = answer.map(|result| (result, holds_until));
                     responder.send_when_drained(bytes, answer, || Err(no_room())).await;
@@ -96,11 +86,7 @@ impl Router {
                     .await
                 };
                 if let Some(answer) = responder.unless_abandoned(gathering).await {
-                    let bytes = if let Ok(Gathering::Done(it) | Gathering::Dated(it, _)) = &answer {
-                        it.part.size()
-                    } else {
-                        0
-                    };
+                    let bytes = if let Ok(Gathering::Done(it, _)) = &answer { it.part.size() } else { 0 };
                     Box::pin(responder.send_when_drained(bytes, answer, || Err(no_room()))).await;
                 }
             }
@@ -129,11 +115,7 @@ impl Router {
             | WorkerRequest::CloseAndCheckGuard(number, heed, cutoff, _) => {
                 let checking = Box::pin(self.worker().check_guard(number, heed, &cutoff, time, deadline));
                 if let Some(answer) = responder.unless_abandoned(checking).await {
-                    let may_be_old = self.replicas().directory.map().cluster_version < GUARDS_TELL_VERSIONS;
-                    responder.send(answer.map(|checked| match checked {
-                        Checked::Holds { .. } if may_be_old => Checked::query_holds(0),
-                        checked => checked,
-                    }));
+                    responder.send(answer);
                 }
             }
             // Feeds have a quota of their own.

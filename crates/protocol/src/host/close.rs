@@ -10,7 +10,7 @@ impl Host {
     /// The caller has waited since `began`, and asks again until it is.
     ///
     /// Once it is, this replica has heard of every slot that can give a version of at most `time`, other than by an intent.
-    /// It is no barrier, since it says nothing of later versions. No time may be closed below version 13.
+    /// It is no barrier, since it says nothing of later versions.
     pub fn close(&mut self, now: Instant, shard: Shard, time: u64, began: Instant) -> Option<bool> {
         self.pursue_close(now, shard, |replica, env| replica.close(env, time, began))
     }
@@ -51,11 +51,6 @@ impl Host {
             replica.advance_census(env, in_memory, |group| groups.progress(group));
             replica.is_taking_census()
         });
-    }
-
-    /// Sets [`Settings::closes_times`](crate::Settings::closes_times).
-    pub fn set_closes_times(&mut self, closes_times: bool) {
-        self.env.settings.closes_times = closes_times;
     }
 
     /// The highest time that [`Host::close`] has found closed, since the replica came into good standing.

@@ -318,13 +318,15 @@ async fn assert_opens_with_unfinished_work(version: u32) {
     .await;
 }
 
+/// Bug 4103.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 4103:")]
-async fn known_issue_4103_an_export_waits_for_queued_messages_before_the_upgrade() {
+async fn an_export_waits_for_queued_messages_in_a_cluster_from_version_12() {
     let (_turn, rig) = (take_turn(12).await, start(12).await);
-    let said = String::from_utf8(rig.try_command("export User/bob --project mail").stderr).unwrap();
-    drop(rig);
-    assert!(!said.contains("lacks the messages"), "known issue 4103: {said}");
+    // A stopped group cannot tell what it has queued.
+    rig.command("diverged keep Stopped/1 --project mail --region us-central");
+    let export = rig.try_command("export User/bob --project mail");
+    assert!(!String::from_utf8_lossy(&export.stderr).contains("lacks the messages"), "{export:?}");
+    assert!(export.status.success(), "{export:?}");
 }
 
 #[test]

@@ -20,8 +20,9 @@ use std::time::{Duration, Instant};
 
 use quorate_admission::{Class, Priority, Request};
 use quorate_entity::global::{GlobalQuery, Part};
-use quorate_entity::{Heed, Holder, Period};
-use quorate_protocol::{GroupId, Shard, Tenant};
+use quorate_entity::{Heed, Period};
+use quorate_protocol::version::Retired;
+use quorate_protocol::{Shard, Tenant};
 use quorate_txn::spanning::Logs;
 use serde::{Deserialize, Serialize};
 
@@ -53,7 +54,7 @@ pub struct GatherRequest {
     pub room: usize,
     /// It is a transaction's, so the node is to keep a guard.
     pub is_guarded: bool,
-    /// This only keeps its place on the wire. It must be false, or a node of `729cc945` would look at no intents.
+    /// This only keeps its place on the wire, and is false.
     pub reserved: bool,
 }
 
@@ -84,20 +85,19 @@ pub struct Covered {
 /// A node's answer to a [`GatherRequest`].
 #[derive(Serialize, Deserialize)]
 pub enum Gathering {
-    /// It has covered all the shards.
-    Done(Covered),
+    /// It was a part without its times.
+    Undated(Retired),
     /// It cannot cover these shards now, or no longer has the session.
     Declined(Vec<Shard>),
-    /// It no longer has some group's state at the query's time.
-    Forgotten,
+    /// It was [`Gathering::ForgottenIn`] without the shards.
+    Forgotten(Retired),
     /// A group has changed on both sides of the cursor.
     Broken,
-    /// It has waited in vain for the intents of these transactions in these groups. Only a node of `729cc945` leaves it to the
-    /// asker to settle them.
-    Locked(Vec<(GroupId, Holder)>),
-    /// From version 13 on, this stands for [`Gathering::Done`]. It adds the times at which the part is true.
-    Dated(Covered, Period),
-    /// From version 13 on, this stands for [`Gathering::Forgotten`]. It names the shards of such groups.
+    /// It left it to the asker to settle some transactions.
+    Locked(Retired),
+    /// It has covered all the shards, and its part is true at these times.
+    Done(Covered, Period),
+    /// It no longer has the state at the query's time of some groups in these shards.
     ForgottenIn(Vec<Shard>),
 }
 
@@ -182,13 +182,13 @@ impl Worker {
             return Ok(Err(shards));
         }
         let may_lag = frozen.is_some() || (may_lag && self.all_lag_at_most(&held, request.max_lag).await);
-        let closing = query.time().filter(|_| self.closes_times());
+        let closing = query.time();
         let knowledge = match closing {
             Some(time) => or_decline!(self.close_all(&held, time).await.map(|()| Knowledge::Closed)),
             None if may_lag => Knowledge::Needless,
             None => Knowledge::Barrier,
         };
-        if knowledge == Knowledge::Barrier && self.closes_times() {
+        if knowledge == Knowledge::Barrier {
             or_decline!(self.bar_the_absent(&held, now).await);
         }
         let mut until = match closing {
@@ -211,10 +211,7 @@ impl Worker {
         let (found, searched) = match self.search(search, deadline).await? {
             Ok(found) => found,
             Err(Ending::Breaking) => return Ok(Ok(Gathering::Broken)),
-            Err(Ending::Forgotten(shards)) if self.closes_times() => {
-                return Ok(Ok(Gathering::ForgottenIn(shards)));
-            }
-            Err(Ending::Forgotten(_)) => return Ok(Ok(Gathering::Forgotten)),
+            Err(Ending::Forgotten(shards)) => return Ok(Ok(Gathering::ForgottenIn(shards))),
             Err(Ending::Damaged(group)) => return Ok(Err(vec![group.shard(self.options().protocol.shards)])),
             Err(Ending::Failed(error)) => return self.or_fail(Err(error)),
             Err(Ending::Overrun | Ending::Abandoned | Ending::Unlisted) => return Ok(Err(shards)),
@@ -233,7 +230,7 @@ impl Worker {
         found.receipts.into_iter().for_each(indexes::Receipt::note_confirmed);
         let (covered, period) =
             (Covered { part: found.part, shards, session, guard }, Period { from: found.version, until });
-        Ok(Ok(if self.closes_times() { Gathering::Dated(covered, period) } else { Gathering::Done(covered) }))
+        Ok(Ok(Gathering::Done(covered, period)))
     }
 
     /// Runs a search. If that needs much work of the roster, the node does that first, and charges no project.

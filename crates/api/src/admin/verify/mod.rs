@@ -30,8 +30,7 @@ pub use replica::{survey, watch};
 /// How long a request waits, which ends before the operator's connection would be closed as stalled. A replica gives a
 /// question up after as long without progress.
 pub const QUESTION_TIMEOUT: Duration = Duration::from_secs(100);
-/// Replicas do that since this version, and so can be left to read for much longer.
-const READS_ARE_WATCHED_SINCE: u32 = 13;
+/// So a replica that makes progress can be left to read for much longer.
 const WATCHED_TIMEOUT: Duration = Duration::from_secs(3600);
 const WATCHES_MS: [u64; 7] = [0, 0, 400, 1000, 1000, 2000, 3000];
 /// Longer watches are for the few busy groups. Many open ones mean that a replica is far behind.
@@ -126,8 +125,7 @@ async fn compare_part(node: Arc<Node>, shard: u16, part: Part, wait: Duration) -
     let is_left_out =
         |region: &RegionId| part.without.split(',').any(|it| it == name_of(&node, holders[region.index()]));
     let replicas = holders.quorum().regions().filter(|region| !is_left_out(region)).collect();
-    let is_watched = part.run.is_some() && node.membership().versions().cluster >= READS_ARE_WATCHED_SINCE;
-    let time_limit = if is_watched { WATCHED_TIMEOUT } else { wait };
+    let time_limit = if part.run.is_some() { WATCHED_TIMEOUT } else { wait };
     let inquiry = Inquiry { node, holders, replicas, time_limit, verdict: Verdict::default() };
     let from = part.from.as_deref().map(parse_group).transpose()?;
     let (first, last) = Shard(shard).bounds(shards);

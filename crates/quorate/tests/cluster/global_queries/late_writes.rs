@@ -67,10 +67,9 @@ async fn a_commit_that_a_query_has_missed_never_applies_after_a_second_outage() 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 3092:")]
-async fn known_issue_3092_a_commit_that_a_query_has_missed_never_applies_before_the_upgrade() {
+async fn a_commit_that_a_query_has_missed_never_applies_in_a_cluster_from_version_12() {
     let _turn = released::take_turn(12).await;
     let late =
         late_commits(released::start_without(12, &["root.token", "root.hash"]).await, &REGIONS, &[]).await;
-    assert_eq!(late, 0, "known issue 3092: failed commits applied after a query had missed them");
+    assert_eq!(late, 0, "failed commits applied after a query had missed them");
 }
