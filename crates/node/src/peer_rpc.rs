@@ -72,6 +72,8 @@ pub enum ControlRequest {
     Salvage { shards: Vec<(Shard, Vec<NodeId>)> },
     /// A question for one of the client port's services.
     Call(Service, Bytes),
+    /// What has the node to say before this upgrade? It is asked only of nodes whose release has version 14.
+    UpgradeConditions { from: u32, to: u32 },
 }
 
 /// A part of the client port that asks its counterparts on other nodes, through [`Node::call`](crate::Node::call).

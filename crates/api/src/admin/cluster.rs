@@ -69,6 +69,11 @@ async fn announce_retirement(keeper: &Arc<Keeper>, retiree: &Member) -> Result<(
     Err((StatusCode::SERVICE_UNAVAILABLE, why))
 }
 
+/// Says what an upgrade would do, and changes nothing.
+pub async fn plan_upgrade(State(node): State<Arc<Node>>) -> Result<Json<Upgrade>, Refusal> {
+    node.membership().plan_upgrade(Instant::now() + ORDER_TIMEOUT).await.map(Json).map_err(refusal)
+}
+
 pub async fn upgrade(State(node): State<Arc<Node>>) -> Result<Json<Upgrade>, Refusal> {
     node.membership().upgrade(Instant::now() + ORDER_TIMEOUT).await.map(Json).map_err(refusal)
 }

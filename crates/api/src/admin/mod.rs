@@ -78,7 +78,7 @@ pub(crate) fn routes(node: &Arc<Node>) -> Router<Arc<Node>> {
     Router::new()
         .route("/admin/status", get(status::of_cluster))
         .route("/admin/cluster", get(cluster::progress).post(cluster::order))
-        .route("/admin/upgrade", post(cluster::upgrade))
+        .route("/admin/upgrade", get(cluster::plan_upgrade).post(cluster::upgrade))
         .route("/admin/salvage", get(cluster::damage).post(cluster::salvage))
         .route(VOUCH, post(status::vouch))
         .route("/admin/verify/{shard}", post(verify::shard))

@@ -54,7 +54,7 @@ impl MapCopy {
             map.cluster_version = map.cluster_version.max(version);
             save_map(&node.store, &map).map(|()| node.directory.replace(map.into()))
         };
-        disk::on_storing_thread(raise).await
+        disk::on_storing_thread(raise).await.map(|()| self.changed.send_replace(()))
     }
 
     /// A receiver that is told whenever a newer map has been adopted.

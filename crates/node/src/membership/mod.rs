@@ -9,6 +9,7 @@ mod bootstrap;
 mod breaks;
 mod census;
 mod commands;
+mod conditions;
 mod create;
 mod declared;
 mod directory;
@@ -258,6 +259,9 @@ impl Membership {
             ControlRequest::News => responder.send(success(self.news())),
             ControlRequest::Holdings => responder.send(success(self.holdings().await)),
             ControlRequest::Upgrade(step) => responder.send(success(self.take_upgrade_step(step).await)),
+            ControlRequest::UpgradeConditions { from, to } => {
+                responder.send(success(Some(self.conditions(from, to).await)))
+            }
             ControlRequest::Map => responder.send(success(self.map().encode())),
             ControlRequest::Manage(command) => responder.send(success(self.manage(command, deadline).await)),
             ControlRequest::AdoptMap(map) => {

@@ -3,16 +3,19 @@
 //! Every store is raised before the map is. Otherwise a node that had not yet heard of the new map could be sent something
 //! new, store it, and then be started with a release that cannot read it.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use quorate_cluster::ClusterMap;
 use quorate_protocol::{NodeId, version};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Membership;
 use super::census::{SILENT_AFTER, unretired};
+use super::conditions::Conditions;
 use crate::peer_rpc::ControlRequest;
 use crate::{Error, disk};
 
@@ -37,6 +40,9 @@ pub struct Upgrade {
     pub from: u32,
     /// Its version now.
     pub to: u32,
+    /// What programs or operators will notice.
+    #[serde(default)]
+    pub warnings: Vec<String>,
 }
 
 /// What one node asks of the others.
@@ -60,16 +66,22 @@ impl Membership {
         }
     }
 
-    /// Raises the cluster to the version of its nodes' release. A refusal is [`Error::Invalid`], and changes nothing.
-    pub async fn upgrade(&self, deadline: Instant) -> Result<Upgrade, Error> {
+    /// What [`Membership::upgrade`] would do, or why it would be refused. It changes nothing.
+    pub async fn plan_upgrade(&self, deadline: Instant) -> Result<Upgrade, Error> {
+        Ok(self.check_upgrade(deadline).await?.0)
+    }
+
+    /// The same, and the nodes that have agreed.
+    async fn check_upgrade(&self, deadline: Instant) -> Result<(Upgrade, Vec<NodeId>), Error> {
         self.change_map(deadline, |_| Ok(())).await?;
         let (nodes, from) = (unretired(&self.map()), self.versions().cluster);
-        let answers = self.tell(&nodes, UpgradeStep::Ask, SILENT_AFTER).await.map_err(|silent| {
+        let silent = |silent| {
             Error::refusal(format!(
                 "an upgrade needs every node, and these do not answer: {silent}. Start them with the new release, or \
                  retire them with `quorate cluster replace`"
             ))
-        })?;
+        };
+        let answers = self.tell(&nodes, UpgradeStep::Ask, SILENT_AFTER).await.map_err(silent)?;
         let to = answers.iter().map(|it| *it.supported.end()).fold(from, u32::max);
         let behind = self.names_of(&nodes, answers.iter().map(|it| !it.supported.contains(&to)));
         if !behind.is_empty() {
@@ -77,7 +89,34 @@ impl Membership {
                 "these nodes run a release that lacks version {to}: {behind}. Restart them with the new one"
             )));
         }
+        if to == from {
+            return Ok((Upgrade { from, to, warnings: Vec::new() }, nodes));
+        }
 
+        let question = || ControlRequest::UpgradeConditions { from, to };
+        let answers =
+            self.ask_each(&nodes, async { Some(self.conditions(from, to).await) }, question, SILENT_AFTER);
+        let answers: Vec<Conditions> = answers.await.map_err(silent)?;
+        let obstacles = answers.iter().flat_map(|it| &it.obstacles).collect::<BTreeSet<_>>().into_iter().map(
+            |obstacle| {
+                format!(
+                    "On {}: {obstacle}",
+                    self.names_of(&nodes, answers.iter().map(|it| it.obstacles.contains(obstacle)))
+                )
+            },
+        );
+        let obstacles = Vec::from_iter(obstacles).join(" ");
+        if !obstacles.is_empty() {
+            return Err(Error::refusal(format!("the cluster is not ready for version {to}. {obstacles}")));
+        }
+        let warnings = BTreeSet::from_iter(answers.into_iter().flat_map(|it| it.warnings));
+        Ok((Upgrade { from, to, warnings: Vec::from_iter(warnings) }, nodes))
+    }
+
+    /// Raises the cluster to the version of its nodes' release, and returns once every node runs at that. A refusal is
+    /// [`Error::Invalid`], and changes nothing.
+    pub async fn upgrade(&self, deadline: Instant) -> Result<Upgrade, Error> {
+        let (upgrade @ Upgrade { from, to, .. }, nodes) = self.check_upgrade(deadline).await?;
         let unfinished = |why| Error::Unavailable {
             why: format!(
                 "the upgrade is unfinished, and some nodes can no longer go back to the old release: {why}"
@@ -96,8 +135,12 @@ impl Membership {
                 .ok_or("a node has just joined".into())
         };
         self.change_map(deadline, raise).await.map_err(|error| unfinished(error.to_string()))?;
+        // A node goes by the old version's rules until its own copy of the map says otherwise.
+        self.tell(&nodes, UpgradeStep::RunAt(to), RAISED_WITHIN)
+            .await
+            .map_err(|silent| unfinished(format!("{silent} may not have heard of it")))?;
         tracing::info!(from, to, "upgraded the cluster");
-        Ok(Upgrade { from, to })
+        Ok(upgrade)
     }
 
     /// Has these nodes run at the highest version among their stores. A salvage does this first: the map that told of an upgrade
@@ -118,12 +161,29 @@ impl Membership {
         step: UpgradeStep,
         max_wait: Duration,
     ) -> Result<Vec<Versions>, String> {
+        self.ask_each(nodes, self.take_upgrade_step(step), || ControlRequest::Upgrade(step), max_wait).await
+    }
+
+    /// The same for any `question`, to which this node gives its `own` answer.
+    async fn ask_each<A: DeserializeOwned>(
+        &self,
+        nodes: &[NodeId],
+        own: impl Future<Output = Option<A>>,
+        question: impl Fn() -> ControlRequest,
+        max_wait: Duration,
+    ) -> Result<Vec<A>, String> {
         let deadline = Instant::now() + max_wait;
-        let ask = async |&node: &NodeId| match node == self.node.id {
-            true => self.take_upgrade_step(step).await,
-            false => self.keep_asking(node, || ControlRequest::Upgrade(step), deadline).await?,
-        };
-        let answers = join_all(nodes.iter().map(ask)).await;
+        let mut own = Some(own);
+        let asking = nodes.iter().map(|&node| {
+            let (own, question) = (own.take_if(|_| node == self.node.id), &question);
+            async move {
+                match own {
+                    Some(own) => own.await,
+                    None => self.keep_asking(node, question, deadline).await?,
+                }
+            }
+        });
+        let answers = join_all(Vec::from_iter(asking)).await;
         let silent = self.names_of(nodes, answers.iter().map(Option::is_none));
         answers.into_iter().collect::<Option<_>>().ok_or(silent)
     }

@@ -96,7 +96,11 @@ enum Action {
     ///
     /// Until then, any node can go back to the old release, and afterwards none can. The order is refused,
     /// with nothing changed, while a node is missing or runs the old release.
-    Upgrade,
+    Upgrade {
+        /// Only say what the upgrade would do, or why it would be refused
+        #[arg(long)]
+        dry_run: bool,
+    },
 }
 
 /// Hides the flags for a running cluster from the help of the commands that work on files.
@@ -114,7 +118,7 @@ pub fn run(args: Args) -> Result<()> {
         Action::Salvage(salvage) => {
             return salvage::run(&salvage, &args.target.connect()?, args.no_wait, args.json);
         }
-        Action::Upgrade => return upgrade(&args.target.connect()?, args.json),
+        Action::Upgrade { dry_run } => return upgrade(&args.target.connect()?, dry_run, args.json),
         Action::List => return show(&args.target.connect()?.get(PATH)?, args.json),
         Action::Add { mut nodes, new, region } => {
             if let Some(each) = new {
@@ -216,11 +220,21 @@ fn watch(client: &Client, mut progress: Progress) -> Result<Progress> {
     Ok(progress)
 }
 
-fn upgrade(client: &Client, json: bool) -> Result<()> {
-    match client.post("/admin/upgrade", &())? {
+fn upgrade(client: &Client, is_dry_run: bool, json: bool) -> Result<()> {
+    const PATH: &str = "/admin/upgrade";
+    let plan: Upgrade =
+        client.get(PATH).map_err(|error| match error.to_string().contains("405 Method Not Allowed") {
+            true => anyhow::anyhow!(
+                "the node that was asked runs an older release. Restart every node with this one first"
+            ),
+            false => error,
+        })?;
+    plan.warnings.iter().for_each(|warning| remark!("{warning}"));
+    match if is_dry_run { plan } else { client.post(PATH, &())? } {
         upgrade if json => print_json(&upgrade),
-        Upgrade { from, to } if from == to => say!("The cluster is already at version {to}."),
-        Upgrade { from, to } => say!("The cluster has gone from version {from} to {to}."),
+        Upgrade { from, to, .. } if from == to => say!("The cluster is already at version {to}."),
+        Upgrade { from, to, .. } if is_dry_run => say!("The cluster can go from version {from} to {to}."),
+        Upgrade { from, to, .. } => say!("The cluster has gone from version {from} to {to}."),
     }
 }
 

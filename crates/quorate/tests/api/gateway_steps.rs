@@ -30,7 +30,14 @@ async fn connect(node: &NodeInfo) -> Connection {
     let preface = Preface { version: wire::VERSION, is_encrypted: false, partition: Partition(0) };
     socket.write_all(&preface.encode()).await.unwrap();
     let mut connection = Connection::over(socket);
-    connection.send(&(Head::of(1), Request::Hello(None), quorate_protocol::ClockName(!quorate_transport::clock_name().0))).await.unwrap();
+    connection
+        .send(&(
+            Head::of(1),
+            Request::Hello(None),
+            quorate_protocol::ClockName(!quorate_transport::clock_name().0),
+        ))
+        .await
+        .unwrap();
     connection.inbox.next::<(u64, Reply)>().await.unwrap();
     connection
 }

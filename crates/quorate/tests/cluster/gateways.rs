@@ -334,7 +334,14 @@ async fn a_node_answers_or_ignores_any_request_of_a_gateway_and_goes_on() {
     socket.write_all(&preface.encode()).await.unwrap();
     let mut connection = quorate_transport::frame::Connection::over(socket);
     connection.inbox.trust();
-    connection.send(&(Head::of(1), Request::Hello(None), quorate_protocol::ClockName(!quorate_transport::clock_name().0))).await.unwrap();
+    connection
+        .send(&(
+            Head::of(1),
+            Request::Hello(None),
+            quorate_protocol::ClockName(!quorate_transport::clock_name().0),
+        ))
+        .await
+        .unwrap();
     for batch in 1..=50 {
         for _ in 0..200 {
             // Small numbers make most of the bytes a variant, a length or a region that exists, or nearly does.

@@ -168,20 +168,21 @@ async fn neither_the_old_release_nor_an_old_store_nor_a_salvage_takes_an_upgrade
     releases.are_at(&Region::ALL, new).await;
 }
 
+/// Bug 5233.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 5233:")]
-async fn known_issue_5233_every_node_knows_of_an_upgrade_once_it_has_returned() {
-    let is_behind = crate::open::ever(async |_| {
-        let releases = Releases::start(false).await;
-        let rig = &releases.rig;
-        Region::ALL.into_iter().for_each(|region| releases.install(region, true));
-        to_nodes(rig, &Region::ALL, |node| Fault::Kill { node }).await;
-        rig.mend().await;
-        rig.inject(Fault::Slow { region: EuEast, ms: 700 }).await;
-        // Writes then no longer wait for that region.
-        tokio::time::sleep(std::time::Duration::from_secs(3)).await;
-        rig.try_command("cluster upgrade --via us-east").status.success()
-            && rig.status(EuEast).is_some_and(|it| it.versions.cluster == releases.old)
-    });
-    assert!(!is_behind.await, "known issue 5233: a distant node is still at the old version");
+async fn every_node_knows_of_an_upgrade_once_it_has_returned() {
+    let releases = Releases::start(false).await;
+    let (rig, old) = (&releases.rig, releases.old);
+    Region::ALL.into_iter().for_each(|region| releases.install(region, true));
+    to_nodes(rig, &Region::ALL, |node| Fault::Kill { node }).await;
+    rig.mend().await;
+    let plan = rig.command("cluster upgrade --dry-run");
+    assert!(plan.contains(&format!("can go from version {old} to {}", old + 1)), "{plan}");
+    releases.are_at(&Region::ALL, old).await;
+
+    rig.inject(Fault::Slow { region: EuEast, ms: 700 }).await;
+    // Writes then no longer wait for that region.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    rig.command("cluster upgrade --via us-east");
+    assert_eq!(rig.status(EuEast).unwrap().versions.cluster, old + 1);
 }

@@ -1,0 +1,23 @@
+//! What a [feature](version::Feature) has to say before the upgrade that turns it on.
+
+use quorate_protocol::version;
+use serde::{Deserialize, Serialize};
+
+use super::Membership;
+
+/// What one node has to say before an upgrade. Each entry is a whole sentence that tells the operator what to do.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Conditions {
+    /// The upgrade is refused, with nothing changed, while any node has one of these.
+    pub obstacles: Vec<String>,
+    /// `quorate cluster upgrade` prints these before it changes anything. Several nodes' equal warnings are printed once.
+    pub warnings: Vec<String>,
+}
+
+impl Membership {
+    /// This node's conditions for raising the cluster from one version to another. Every node is asked.
+    pub(super) async fn conditions(&self, from: u32, to: u32) -> Conditions {
+        let _turns_on = |feature: version::Feature| feature.is_allowed_at(to) && !feature.is_allowed_at(from);
+        Conditions::default()
+    }
+}
