@@ -210,6 +210,12 @@ impl Coordinator {
         self.table.touch(id, now).is_some_and(|open| open.held.is_none())
     }
 
+    /// Whether an earlier call has found that a transaction has committed.
+    pub fn has_seen_commit(&self, handle: Handle) -> bool {
+        self.table.status(handle.id) == Some(TxnStatus::Committed)
+            || matches!(self.standing(handle), Standing::Listed(Record::CommittedNothing(_)))
+    }
+
     /// Abandons the transactions that are too old or too idle. Their homes do the same by themselves.
     pub fn expire(&mut self, now: Instant) {
         self.table.expire(now);

@@ -88,6 +88,13 @@ pub fn has_committed() -> Status {
     Status::unknown("the transaction has committed, so it cannot be rolled back. Do not run it again.")
 }
 
+/// The same, if no earlier call has been told so.
+pub fn turns_out_committed() -> Status {
+    Status::unknown(
+        "the transaction has committed, so it cannot be rolled back. Its commit had been in doubt. Do not run it again.",
+    )
+}
+
 /// The error of a commit that a gateway has not sent, because it could not list it.
 pub fn unlisted(why: String) -> Status {
     Status::unavailable(format!("the gateway cannot write to its commit list: {why}. Nothing was written."))

@@ -113,6 +113,16 @@ impl Library {
         matches!(self, Library::Go | Library::Ndb | Library::Java)
     }
 
+    /// Whether it may name a previous transaction, and run that again, without its program's word. The others are known not to.
+    pub fn may_retry_unasked(self) -> bool {
+        matches!(self, Library::Go | Library::Other)
+    }
+
+    /// Whether it names a previous transaction only after a `Rollback` of that has succeeded.
+    pub fn rolls_back_first(self) -> bool {
+        self == Library::Go
+    }
+
     /// Whether its copies of a call keep the first one's deadline.
     pub fn keeps_its_deadline(self) -> bool {
         self == Library::Go

@@ -31,6 +31,7 @@ impl Call<'_> {
             Box::pin(self.at(time)).await?;
         }
         if !read_only {
+            self.settle_previous(&options).await?;
             self.stamp().await?;
         }
         let begun = self.node.running_time();
@@ -120,9 +121,11 @@ impl Call<'_> {
         if self.close(handle, TxnStatus::RolledBack) || handle.read_only {
             return Ok(pb::RollbackResponse {});
         }
+        let was_told = self.status(handle) == Some(TxnStatus::Committed);
         match self.fate(handle, Patience::ToTheDeadline).await? {
             TxnStatus::Refused | TxnStatus::Abandoned | TxnStatus::RolledBack => Ok(pb::RollbackResponse {}),
-            TxnStatus::Committed => Err(errors::has_committed()),
+            TxnStatus::Committed if was_told => Err(errors::has_committed()),
+            TxnStatus::Committed => Err(errors::turns_out_committed()),
             TxnStatus::Sent => Err(errors::forgotten()),
         }
     }

@@ -27,6 +27,7 @@ pub mod relay;
 mod request;
 mod reservations;
 mod results;
+mod retry;
 mod scan;
 mod spanning;
 mod warm;

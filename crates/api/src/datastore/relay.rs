@@ -15,7 +15,7 @@ pub use super::commit::groups_to_pay_for;
 pub use super::effect::{Effect, Failure, unexamined};
 use super::effect::{cause_of, left_in_doubt, no_answer};
 use super::envelope::{self, Envelope};
-pub use super::errors::{may_be_an_echo, of_a_read, unlisted};
+pub use super::errors::{may_be_an_echo, of_a_read, turns_out_committed, unlisted};
 use super::gateway::Place;
 pub use super::in_progress::CommitsInProgress;
 use super::lifecycle::is_read_only;
@@ -24,6 +24,7 @@ use super::prepare::{Action, Bulk, Sender, prepare, set_apart};
 pub use super::read::splice;
 use super::request::MUTATIONS_FIELD;
 use super::results::Results;
+pub use super::retry::Previous;
 pub use super::watch::interrupted;
 use super::{Library, MAX_INLINE_WEIGHT, Method, Naming, Sight, errors};
 use crate::message::Message;
@@ -40,6 +41,8 @@ pub struct Examined {
     pub handle: Option<Handle>,
     /// If it begins a transaction, whether that is read-only, and its `read_time`.
     pub begins: Option<(bool, Option<u64>)>,
+    /// The id that it gives as that transaction's previous one, which is empty if there is none.
+    pub previous: Bytes,
     /// Whether it commits a transaction that writes several groups.
     pub takes_locks: bool,
     /// What it asks for.
@@ -118,11 +121,12 @@ pub fn examine(
         // A library that loses the id does so before any gateway could see it.
         library.may_begin_with(method)?;
     }
-    let (handle, mut begins) = (prepared.handle, None);
+    let (handle, mut begins, mut previous) = (prepared.handle, None, Bytes::new());
     if let Action::Read(_, Some(options)) | Action::Global(_, Some(options)) = &prepared.action
         && let Some(ConsistencyType::NewTransaction(options)) = &options.consistency_type
     {
         begins = Some((is_read_only(options), super::read_time::of_transaction(options)?));
+        previous = super::retry::named_by(options);
     }
     let is_in_transaction = handle.is_some() || begins.is_some();
     let takes_locks = matches!(&prepared.action, Action::Commit(writes) if writes.transactional && spans_groups(&writes.mutations));
@@ -137,6 +141,7 @@ pub fn examine(
     let intent = match prepared.action {
         Action::Begin(options) => {
             begins = Some((is_read_only(&options), super::read_time::of_transaction(&options)?));
+            previous = super::retry::named_by(&options);
             Intent::Begin
         }
         // Any node will do as the transaction's home.
@@ -158,7 +163,16 @@ pub fn examine(
         Action::Rollback => Intent::Rollback,
         _ => Intent::Other,
     };
-    Ok(Examined { database: prepared.database, handle, begins, takes_locks, intent, is_global, sight })
+    Ok(Examined {
+        database: prepared.database,
+        handle,
+        begins,
+        previous,
+        takes_locks,
+        intent,
+        is_global,
+        sight,
+    })
 }
 
 fn spans_groups(mutations: &[Mutation]) -> bool {

@@ -1,6 +1,7 @@
 //! What each Datastore call means at a gateway. [`quorate_txn`] takes every decision, and this adds clocks and sockets.
 
 mod nodes;
+mod retry;
 mod send;
 #[cfg(test)]
 mod tests;
@@ -36,6 +37,7 @@ pub struct Calls {
     unread: Mutex<AllUnread>,
     commits: relay::CommitsInProgress,
     reads_provisionally: bool,
+    started: quorate_protocol::Instant,
 }
 
 impl Calls {
@@ -55,6 +57,7 @@ impl Calls {
             unread: Mutex::default(),
             commits: Default::default(),
             reads_provisionally,
+            started: uptime(),
         }
     }
 
@@ -105,21 +108,26 @@ impl Calls {
                 Err(why) => return Err(Box::pin(self.unless_a_copy(&order, why)).await),
             }
         }
-        let Examined { database, mut handle, begins, takes_locks, intent, is_global, sight } =
+        let Examined { database, mut handle, begins, previous, takes_locks, intent, is_global, sight } =
             examine(&order, terms).await?;
         (order.takes_locks, order.sight) = (takes_locks, sight);
         let (end, patience) =
             if is_global { (deadline, deadline - Instant::now()) } else { (end, WRITE_LIFE) };
         is_global.then(relay::lift_time_limit);
         let database = database.each_ref().map(String::as_str);
+        let call = Call { coordinator: &self.coordinator, nodes, caller, delivery, database, deadline, end };
         if let Some((read_only, read_time)) = begins {
             let terms = Terms { read_time, ..self.draw_terms(nodes, read_only, end).await? };
+            if !previous.is_empty()
+                && let Some(previous) = relay::Previous::of(&previous, database, terms.begun)
+            {
+                Box::pin(self.settle(&call, previous)).await?;
+            }
             let begun = *handle.insert(Handle::new(database, terms));
             self.coordinator.lock().begin(begun, tenant_of(database[0].as_bytes()), uptime());
             order.naming = Some(Naming { terms, places: Vec::new() });
         }
         let begun = begins.and(handle).map(|handle| handle.to_bytes(database));
-        let call = Call { coordinator: &self.coordinator, nodes, caller, delivery, database, deadline, end };
         // A client that can ask again hears within five seconds.
         let soon = call.within(patience);
         if matches!(intent, Intent::ReadNothing | Intent::Commit(None))

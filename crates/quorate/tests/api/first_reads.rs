@@ -12,9 +12,9 @@ use crate::calls::{Client, add, code, key};
 use crate::expensive::patiently;
 use crate::over_http::{field, post};
 
-const PYTHON: &str = "gl-python/3.11.7 grpc/1.86.1 gccl/2.27.0";
-const GO: &str = "gl-go/1.25.0 gccl/1.29.0 grpc/";
-const NODE: &str = "gl-node/20.20.2 gccl/10.1.0";
+pub const PYTHON: &str = "gl-python/3.11.7 grpc/1.86.1 gccl/2.27.0";
+pub const GO: &str = "gl-go/1.25.0 gccl/1.29.0 grpc/";
+pub const NODE: &str = "gl-node/20.20.2 gccl/10.1.0";
 const READS: [&str; 3] = ["lookup", "runQuery", "runAggregationQuery"];
 
 /// The option `new_transaction`, for a read-write transaction.

@@ -14,6 +14,7 @@ mod over_http;
 mod provisional;
 mod proxies;
 mod restoring;
+mod retries;
 mod revocation;
 mod security;
 mod stolen_key;
