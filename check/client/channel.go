@@ -64,6 +64,7 @@ func (c *channel) invoke(ctx context.Context, method string, request, reply any)
 	} else if c.library.header != "" {
 		ctx = metadata.AppendToOutgoingContext(ctx, libraryHeader, c.library.header)
 	}
+	ctx = metadata.AppendToOutgoingContext(ctx, keepsIDsHeader, "true")
 	var trailer metadata.MD
 	err := connection.Invoke(ctx, method, request, reply, grpc.Trailer(&trailer))
 	// Every error that a node sends has a content type among its trailers.
@@ -78,7 +79,7 @@ func (c *channel) post(ctx context.Context, method string, request, reply proto.
 		return err
 	}
 	project := request.(interface{ GetProjectId() string }).GetProjectId()
-	header := http.Header{"Content-Type": {"application/x-protobuf"}}
+	header := http.Header{"Content-Type": {"application/x-protobuf"}, keepsIDsHeader: {"true"}}
 	if c.library.header != "" {
 		header.Set(libraryHeader, c.library.header)
 	}

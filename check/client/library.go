@@ -11,6 +11,8 @@ import (
 const (
 	libraryHeader = "x-goog-api-client"
 	ndbAgent      = "google-cloud-ndb/2.7.1"
+	// keepsIDsHeader lets a read begin a transaction.
+	keepsIDsHeader = "X-Quorate-Keeps-Transaction-Ids"
 )
 
 // Library is how one of Google's client libraries names itself, and sends a commit that has no id.

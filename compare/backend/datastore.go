@@ -7,6 +7,7 @@ import (
 	pb "cloud.google.com/go/datastore/apiv1/datastorepb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 )
 
@@ -103,6 +104,7 @@ func (c *datastore) rollback(handle []byte) {
 }
 
 func (c *datastore) Dump(ctx context.Context, group string) (int64, []Item, error) {
+	ctx = metadata.AppendToOutgoingContext(ctx, "x-quorate-keeps-transaction-ids", "true")
 	t, err := c.lookup(ctx, group, &pb.ReadOptions{ConsistencyType: &pb.ReadOptions_NewTransaction{
 		NewTransaction: &pb.TransactionOptions{Mode: &pb.TransactionOptions_ReadOnly_{ReadOnly: &pb.TransactionOptions_ReadOnly{}}}}})
 	if err != nil {

@@ -32,7 +32,7 @@ pub struct Options {
     #[arg(long, value_name = "FILE")]
     pub token_file: Option<PathBuf>,
     /// The commit list: a file in memory that outlives this process, and that no other gateway uses
-    /// [default: /dev/shm/quorate-gateway-ADDRESS.list]
+    /// [default: /dev/shm/quorate-gateway-ADDRESS.list, unless the gateway is a container's main process]
     #[arg(long, value_name = "FILE")]
     pub list: Option<PathBuf>,
     /// Make the reads of read-write transactions provisional: faster, but meaningless until the commit succeeds
@@ -76,7 +76,25 @@ impl Options {
         Ok((listener, address))
     }
 
-    pub(crate) fn list_for(&self, address: SocketAddr) -> PathBuf {
-        self.list.clone().unwrap_or_else(|| format!("/dev/shm/quorate-gateway-{address}.list").into())
+    pub(crate) fn list_for(&self, address: SocketAddr) -> Result<PathBuf> {
+        if let Some(list) = &self.list {
+            return Ok(list.clone());
+        }
+        ensure!(
+            !is_main_process_of_a_container(),
+            "this gateway is the main process of a container, whose /dev/shm ends with it. After a crash, a client library's \
+             copy of a commit would then apply twice. Mount a volume that outlives the container, and name a file in it with --list"
+        );
+        Ok(format!("/dev/shm/quorate-gateway-{address}.list").into())
     }
+}
+
+/// Whether this is the first process of its namespace, or the only child of that, as under `sh -c` or `docker run --init`.
+/// A container that runs anything else outlives the gateway, and so does its `/dev/shm`.
+fn is_main_process_of_a_container() -> bool {
+    let own = std::process::id();
+    let is_only_child = |children: String| children.trim() == own.to_string();
+    own == 1
+        || (std::os::unix::process::parent_id() == 1
+            && std::fs::read_to_string("/proc/1/task/1/children").is_ok_and(is_only_child))
 }

@@ -49,6 +49,13 @@ pub struct Config {
     /// Whether a lease also answers those who call this node directly. See [`Settings::trusts_own_clock`].
     #[serde(default)]
     pub trust_own_clock: bool,
+    /// Whether the node takes the commits that a client library may send twice, also from clients that use no gateway.
+    ///
+    /// It lets Go's and Java's clients and ndb write without a gateway. It is off because one crash of a node can then apply a
+    /// commit twice. Set it on all nodes if every such write is harmless to repeat. See
+    /// journal/transactions/libraries-that-repeat-commits-use-a-gateway.md.
+    #[serde(default)]
+    pub allow_repeatable_commits: bool,
     /// What the node may fetch in the background, in Mbit/s. Without it, that is whatever its links have to spare.
     ///
     /// A limit keeps bandwidth free for other users of the links. There is none by default, because no one figure suits both

@@ -7,8 +7,8 @@ use quorate_protocol::RegionId;
 use quorate_route::{WRITE_LIFE, WriteLife};
 use quorate_worker::attention::{Awake, caught_up};
 
-use super::Library;
 use super::gateway::Errand;
+use super::{Conduct, Library};
 use crate::server::Arrivals;
 use crate::wire::{Needs, Stamps};
 
@@ -17,6 +17,8 @@ use crate::wire::{Needs, Stamps};
 pub struct Caller {
     /// The client library that has sent the call.
     pub library: Library,
+    /// What else its headers say.
+    pub conduct: Conduct,
     /// Those of the client's connection, if that ends at this node.
     arrivals: Option<Arrivals>,
     awake: Awake,
@@ -40,6 +42,7 @@ impl Caller {
     pub fn new(library: Library, arrivals: Option<Arrivals>) -> Caller {
         Caller {
             library,
+            conduct: Conduct::PASSED_ON,
             arrivals,
             awake: Awake::from_now(),
             time_limit: None,
@@ -50,6 +53,11 @@ impl Caller {
             origin: None,
             needs: Needs::default(),
         }
+    }
+
+    /// The same, for a call that its client has made at this port.
+    pub fn showing(self, conduct: Conduct) -> Caller {
+        Caller { conduct, ..self }
     }
 
     /// The same, for a call that is stopped at this time, however long its client would wait.

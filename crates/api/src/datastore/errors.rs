@@ -211,14 +211,6 @@ pub fn another_commit() -> Status {
     )
 }
 
-/// The error of a read that may not begin a transaction.
-pub fn begin_first(why: &str) -> Status {
-    Status::invalid_argument(format!(
-        "this read cannot begin a transaction, because {why}. Nothing was read. Begin the transaction first: \
-         leave out begin_later in Python and BeginLater in Go, call run() in Node, or call BeginTransaction."
-    ))
-}
-
 /// The error of a commit that has taken effect, and whose reply has failed its checksum.
 pub fn results_changed(library: Library, has_id: bool) -> Status {
     let (code, advice) = match has_id {

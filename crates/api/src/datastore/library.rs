@@ -2,7 +2,7 @@
 //!
 //! A read may begin a transaction, and its reply then has the id. Most of the libraries can lose that id, and so commit
 //! a transaction that has not made all of the program's reads. The node cannot see that at the commit, so it refuses
-//! the read. See journal/bugs/bug-302-two-first-reads-begin-two-transactions.md.
+//! the read, unless its caller is known to keep the id, or says that it does. See journal/bugs/bug-302-two-first-reads-begin-two-transactions.md.
 //!
 //! They also differ in how they ask for a query's next batch, and in which cursors they give to their programs.
 
@@ -12,7 +12,7 @@ use quorate_entity::Habits;
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
 
-use super::{Method, errors};
+use super::Method;
 use crate::fields::Fields;
 
 const USER_AGENT: &str = "user-agent";
@@ -22,10 +22,8 @@ const USER_AGENT: &str = "user-agent";
 const HEADER: &str = "x-goog-api-client";
 /// Every official client over gRPC sends this, for Google's load balancers.
 const ROUTING_HEADER: &str = "x-goog-request-params";
-/// How gRPC's libraries name themselves in a user agent.
-const GRPC_AGENTS: [&str; 3] = ["grpc", "tonic/", "connect-"];
-/// Go's client sends this too.
-const GO_HEADER: &str = "google-cloud-resource-prefix";
+/// With `true` in this header, a caller says that it commits the very transaction that its read has begun.
+const KEEPS_IDS_HEADER: &str = "x-quorate-keeps-transaction-ids";
 /// Over HTTP, Java's client waits for 20 s, and does not say so. A call may have spent a part of that in the socket.
 const JAVA_OVER_HTTP: Duration = Duration::from_secs(18);
 /// The most time that is left for an answer to reach Java's client before its deadline.
@@ -34,7 +32,7 @@ const JAVA_MARGIN: Duration = Duration::from_secs(1);
 /// The library that has sent a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Library {
-    /// None: the caller uses the API itself, and is trusted to use the ids that it is given.
+    /// None is named: the caller uses the API itself, or a proxy has dropped its library's headers.
     None,
     /// Python's, which keeps the id that a lookup returns, and drops that of a query or an aggregation.
     Python,
@@ -52,32 +50,53 @@ pub enum Library {
     Command,
 }
 
+/// What a call's headers say beyond its [`Library`]. Only the port that the client has called knows it, and acts on it.
+#[derive(Clone, Copy)]
+pub struct Conduct {
+    /// The caller sends a commit without an id again whose connection has broken, and does not tell its program.
+    pub resends: bool,
+    /// It has said that it keeps the id of a transaction that a read begins, or another port has checked the call.
+    pub keeps_ids: bool,
+}
+
+impl Conduct {
+    /// That of a call with these headers, which name this library.
+    pub fn of(library: Library, headers: &impl Fields) -> Conduct {
+        // Before version 2, PHP's client repeats any call.
+        let is_old_php = || {
+            library == Library::Other
+                && has_word(headers, HEADER, "gl-php/")
+                && ["gccl/0.", "gccl/1."].iter().any(|version| has_word(headers, HEADER, version))
+        };
+        Conduct {
+            resends: matches!(library, Library::Go | Library::Ndb | Library::Java) || is_old_php(),
+            keeps_ids: headers.text(KEEPS_IDS_HEADER).is_some_and(|it| it.eq_ignore_ascii_case("true")),
+        }
+    }
+
+    /// That of a call which a gateway or another node has passed on.
+    pub const PASSED_ON: Conduct = Conduct { resends: false, keeps_ids: true };
+}
+
+/// Whether a word of this header begins so.
+fn has_word(headers: &impl Fields, header: &'static str, prefix: &str) -> bool {
+    let mut words = headers.all(header).flat_map(|it| it.split(|&byte| byte == b' '));
+    words.any(|word| word.starts_with(prefix.as_bytes()))
+}
+
 impl Library {
     /// The library that a call's headers name.
     pub fn of(headers: &impl Fields) -> Library {
-        let has = |header, prefix: &str| {
-            let mut parts = headers.all(header).flat_map(|it| it.split(|&byte| byte == b' '));
-            parts.any(|part| part.starts_with(prefix.as_bytes()))
-        };
-        let names_a_route = || headers.all(ROUTING_HEADER).next().is_some();
-        let is_routed = |grpc| has(USER_AGENT, grpc) && names_a_route();
+        let has = |header, prefix| has_word(headers, header, prefix);
         // A generated client gives its program each reply as it is, with every cursor.
         let is_generated = || (has(HEADER, "gapic/") || has(HEADER, "gdcl/")) && !has(HEADER, "gccl/");
         match headers.all(HEADER).next().is_some() {
             _ if has(USER_AGENT, "google-cloud-ndb/") => Library::Ndb,
             false if has(USER_AGENT, "quorate-command/") => Library::Command,
-            // A proxy has dropped the header. These libraries can lose a transaction's id, so they must not pass for none.
-            false if has(USER_AGENT, "gcloud-python/") || has(USER_AGENT, "gl-python/") => Library::Python,
-            false if has(USER_AGENT, "gcloud-golang-datastore/") || has(GO_HEADER, "projects/") => {
-                Library::Go
-            }
-            false if is_routed("grpc-node-js/") || has(USER_AGENT, "google-api-nodejs-client/") => {
-                Library::Other
-            }
             // Without TLS, ndb does not name itself at all. It is then the one that calls Python's gRPC directly.
-            false if is_routed("grpc-python/") => Library::Ndb,
-            // A proxy has replaced the user agent too. Any gRPC library would have named itself there.
-            false if names_a_route() && !GRPC_AGENTS.iter().any(|it| has(USER_AGENT, it)) => Library::Other,
+            false if has(USER_AGENT, "grpc-python/") && headers.all(ROUTING_HEADER).next().is_some() => {
+                Library::Ndb
+            }
             false => Library::None,
             true if has(HEADER, "gl-python/") => Library::Python,
             true if has(HEADER, "gl-go/") => Library::Go,
@@ -108,9 +127,9 @@ impl Library {
         if self.resends_when_late() { Code::Unknown } else { Code::DeadlineExceeded }
     }
 
-    /// Whether it sends a commit again whose connection has broken, without telling its program.
-    pub fn resends(self) -> bool {
-        matches!(self, Library::Go | Library::Ndb | Library::Java)
+    /// Whether it runs a transaction again whose commit and `Rollback` have both found its address down.
+    pub fn reruns_without_a_rollback(self) -> bool {
+        self == Library::Java
     }
 
     /// Whether it may name a previous transaction, and run that again, without its program's word. The others are known not to.
@@ -149,20 +168,19 @@ impl Library {
         if self.resends_when_late() { deadline - margin } else { deadline }
     }
 
-    /// Fails unless the library is sure to commit the transaction that a read of this method begins.
-    pub fn may_begin_with(self, method: Method) -> Result<(), Status> {
-        match (self, method) {
-            // Without its header, Python's client can look like ndb.
-            (Library::None | Library::Command, _) | (Library::Python | Library::Ndb, Method::Lookup) => {
-                Ok(())
-            }
-            (Library::Python | Library::Ndb, _) => {
-                Err(errors::begin_first("Python's client would leave a first query out of its transaction"))
-            }
-            (Library::Go | Library::Node | Library::Java | Library::Other, _) => Err(errors::begin_first(
-                "this client can leave a first read out of its transaction, and so lose updates",
-            )),
+    /// Fails unless the caller is sure to commit the transaction that a read of this method begins.
+    pub fn may_begin_with(self, method: Method, conduct: Conduct) -> Result<(), Status> {
+        if conduct.keeps_ids
+            || matches!((self, method), (Library::Command, _) | (Library::Python, Method::Lookup))
+        {
+            return Ok(());
         }
+        Err(Status::invalid_argument(format!(
+            "this read cannot begin a transaction, because most client libraries can leave a first read out of its \
+             transaction, and so lose updates. Nothing was read. Begin the transaction first: leave out begin_later in Python \
+             and BeginLater in Go, call run() in Node, or call BeginTransaction. A program that calls the API itself, and \
+             commits the id that this read returns, may send the header `{KEEPS_IDS_HEADER}: true` instead."
+        )))
     }
 }
 
@@ -192,21 +210,15 @@ mod tests {
         }
     }
 
-    /// Bug 3097.
     #[test]
-    fn a_library_whose_header_is_dropped_still_begins_no_transaction_with_a_query() {
-        let agents = [
-            "grpc-python/1.86.1",
-            "gcloud-python/2.9.2 grpc-python/1.86.1",
-            "gcloud-golang-datastore/20160401 grpc-go/1.75.0",
-            "grpc-node-js/1.14.0",
-            "a-proxy/2.0",
-            "",
-        ];
-        for found in agents.map(|agent| library(agent, &[])) {
-            assert!(found.may_begin_with(Method::RunQuery).is_err(), "{found:?}");
-        }
-        assert!(library("grpc-go/1.75.0", &[]).may_begin_with(Method::RunQuery).is_ok());
+    fn of_the_libraries_without_a_name_here_only_old_php_resends() {
+        let resends = |name: &str| {
+            let headers = HeaderMap::from_iter([(HEADER.parse().unwrap(), name.parse().unwrap())]);
+            Conduct::of(Library::of(&headers), &headers).resends
+        };
+        assert!(resends("gl-php/8.2.7 gccl/1.34.2 gapic/1.34.2 gax/1.36.0 grpc/1.65.0"));
+        assert!(!resends("gl-php/8.2.7 gccl/2.4.3 gapic/2.4.3 gax/1.38.0 grpc/1.65.0"));
+        assert!(!resends("gl-ruby/3.1.2 gccl/1.8.2 gax/1.6.0"));
     }
 
     #[test]

@@ -24,6 +24,7 @@ mod prepare;
 mod read;
 mod read_time;
 pub mod relay;
+mod repeats;
 mod request;
 mod reservations;
 mod results;
@@ -61,7 +62,7 @@ pub use envelope::{Part, next_field};
 pub use errors::{failed_harmlessly, invalid};
 pub use gateway::{Answer, Naming, Order, Sight};
 pub(crate) use ids::restart_of_counter;
-pub use library::Library;
+pub use library::{Conduct, Library};
 use prepare::{Action, Prepared, Sender, prepare};
 use read::Wanted;
 pub use request::Method;
@@ -357,7 +358,7 @@ impl Datastore {
         permit: Option<Permit>,
     ) -> Result<Message, Status> {
         if asks_to_begin {
-            caller.library.may_begin_with(method)?;
+            caller.library.may_begin_with(method, caller.conduct)?;
         }
         let database = database.each_ref().map(String::as_str);
         let (Datastore { node, router, transactions, .. }, permit) = (&**self, permit.map(RefCell::new));
@@ -477,6 +478,9 @@ impl Call<'_> {
     }
 
     async fn answer(&self, action: Action, size: usize) -> Result<Message, Status> {
+        if let Action::Commit(writes) = &action {
+            self.refuse_if_repeatable(writes)?;
+        }
         match action {
             Action::Read(reads, options) => self.read(Wanted::Groups(reads), options).await,
             Action::Begin(options) => {

@@ -43,6 +43,8 @@ pub struct Examined {
     pub begins: Option<(bool, Option<u64>)>,
     /// The id that it gives as that transaction's previous one, which is empty if there is none.
     pub previous: Bytes,
+    /// Whether it is a read with `new_transaction`.
+    pub asks_to_begin: bool,
     /// Whether it commits a transaction that writes several groups.
     pub takes_locks: bool,
     /// What it asks for.
@@ -117,10 +119,6 @@ pub fn examine(
         request,
         Sender { naming: naming.as_ref(), habits: library.habits(), ..Sender::default() },
     )?;
-    if prepared.asks_to_begin {
-        // A library that loses the id does so before any gateway could see it.
-        library.may_begin_with(method)?;
-    }
     let (handle, mut begins, mut previous) = (prepared.handle, None, Bytes::new());
     if let Action::Read(_, Some(options)) | Action::Global(_, Some(options)) = &prepared.action
         && let Some(ConsistencyType::NewTransaction(options)) = &options.consistency_type
@@ -168,6 +166,7 @@ pub fn examine(
         handle,
         begins,
         previous,
+        asks_to_begin: prepared.asks_to_begin,
         takes_locks,
         intent,
         is_global,

@@ -2,13 +2,13 @@
 //! run is known never to commit. Ruby's client runs a transaction again after a commit that is in doubt, and calls no
 //! `Rollback` first. See journal/bugs/bug-6400-a-retry-applies-a-transaction-twice.md.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use prost::Message as _;
 use quorate_entity::pb;
 use quorate_entity::pb::transaction_options::Mode;
-use quorate_txn::{Handle, Issuer};
+use quorate_txn::{Handle, Issuer, PATIENCE};
 use tonic::{Code, Status};
 
 use super::effect::cause_of;
@@ -97,13 +97,8 @@ impl Call<'_> {
             Issuer::Node { .. } => {}
         }
         let (caller, bytes) = (self.caller.clone(), previous.rollback(self.database));
-        let rollback = Incoming {
-            method: Method::Rollback,
-            caller,
-            bytes,
-            tenant: self.tenant,
-            deadline: self.deadline,
-        };
+        let deadline = self.deadline.min(Instant::now() + PATIENCE);
+        let rollback = Incoming { method: Method::Rollback, caller, bytes, tenant: self.tenant, deadline };
         match Box::pin(self.datastore.serve(rollback, self.pass, None)).await {
             Ok(_) => Ok(()),
             Err(failure) => Previous::judge(self.caller.library, failure),

@@ -33,7 +33,7 @@ use super::time_limit::{Greeting, TimeLimit};
 use super::{Backend, Call, Delivery, body, grpc, health, http2, rest, translate};
 use crate::admin::VOUCH;
 use crate::auth::{Access, Guard, Pass};
-use crate::datastore::{Caller, Library, Method, failed_harmlessly, project_of, relay};
+use crate::datastore::{Caller, Conduct, Library, Method, failed_harmlessly, project_of, relay};
 use crate::fields::Fields;
 use crate::message::Message;
 
@@ -154,6 +154,7 @@ impl<B: Backend> Dispatcher<B> {
         let deadline = Instant::now() + timeout.unwrap_or(MAX_CALL_TIME).min(MAX_CALL_TIME);
         let project = grpc::project(&head).filter(|it| it.len() <= MAX_PROJECT_BYTES).map(str::to_owned);
         let (library, pass) = (Library::of(&head), self.guard().for_grpc(&head));
+        let conduct = Conduct::of(library, &head);
         let compression = Compression::of(&head, "grpc-encoding");
         drop(head);
         let allowed = pass.map(|pass| Ok((pass?, method?)));
@@ -179,7 +180,8 @@ impl<B: Backend> Dispatcher<B> {
             charge.bill(tenant);
         }
         self.credit.note_call(tenant);
-        let (caller, priority) = (self.caller(method, library, limit).having_waited(held), self.priority());
+        let (caller, priority) =
+            (self.caller(method, library, limit).showing(conduct).having_waited(held), self.priority());
         // It has kilobytes, which each wrapper would otherwise copy.
         let call =
             pin!(self.call(Call { method, caller, request, pass, priority, deadline, delivery }, waited));
@@ -375,9 +377,13 @@ impl<B: Backend> Dispatcher<B> {
         string::encode(method.project_field(), &project, &mut request);
         self.credit.note_call(tenant);
         let library = Library::of(&head.headers);
+        let conduct = Conduct::of(library, &head.headers);
         let deadline = Instant::now() + library.time_over_http(method).unwrap_or(MAX_CALL_TIME);
-        let (caller, request, priority) =
-            (self.caller(method, library, limit).having_waited(held), request.into(), self.priority());
+        let (caller, request, priority) = (
+            self.caller(method, library, limit).showing(conduct).having_waited(held),
+            request.into(),
+            self.priority(),
+        );
         let call = self.call(Call { method, caller, request, pass, priority, deadline, delivery }, waited);
         let mut reply = limit.bound(&*self.backend, call).await?;
         if is_json {
@@ -479,7 +485,8 @@ fn failure_on<'a, F: Fields>(
     path: &str,
     headers: &F,
 ) -> impl Fn(Status) -> Status + use<'a, F> {
-    let may_be_a_copy = || method_of(path).is_some_and(Method::writes) && Library::of(headers).resends();
+    let may_be_a_copy =
+        || method_of(path).is_some_and(Method::writes) && Conduct::of(Library::of(headers), headers).resends;
     let (delivery, failure) = (delivery.filter(|_| may_be_a_copy()), failure_of(path));
     move |why| match delivery {
         Some(delivery) if !delivery.is_examined.get() => relay::unexamined(why),

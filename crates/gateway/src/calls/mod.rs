@@ -108,8 +108,21 @@ impl Calls {
                 Err(why) => return Err(Box::pin(self.unless_a_copy(&order, why)).await),
             }
         }
-        let Examined { database, mut handle, begins, previous, takes_locks, intent, is_global, sight } =
-            examine(&order, terms).await?;
+        let Examined {
+            database,
+            mut handle,
+            begins,
+            previous,
+            asks_to_begin,
+            takes_locks,
+            intent,
+            is_global,
+            sight,
+        } = examine(&order, terms).await?;
+        if asks_to_begin {
+            // A library that loses the id does so before any gateway could see it.
+            library.may_begin_with(method, caller.conduct)?;
+        }
         (order.takes_locks, order.sight) = (takes_locks, sight);
         let (end, patience) =
             if is_global { (deadline, deadline - Instant::now()) } else { (end, WRITE_LIFE) };
@@ -208,7 +221,7 @@ impl Calls {
         takes_locks: bool,
     ) -> Result<Message, Status> {
         let (library, count, replies) = (call.caller.library, parts.len(), RefCell::new(Vec::new()));
-        let followed = call.delivery.filter(|_| library.resends());
+        let followed = call.delivery.filter(|_| call.caller.conduct.resends);
         if let Some(delivery) = followed
             && !Unread::await_verdicts(self, content, library, delivery, call.within(WRITE_LIFE)).await
         {

@@ -105,7 +105,9 @@ impl Client {
         let read_options = Some(pb::ReadOptions { consistency_type });
         let request =
             pb::LookupRequest { project_id: self.project.into(), keys, read_options, ..Default::default() };
-        Ok(self.stub().lookup(self.signed(request)).await?.into_inner())
+        let mut request = self.signed(request);
+        request.metadata_mut().insert(crate::over_http::KEEPS_IDS, "true".parse().unwrap());
+        Ok(self.stub().lookup(request).await?.into_inner())
     }
 
     /// Completes the keys with new ids.

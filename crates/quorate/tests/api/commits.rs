@@ -19,6 +19,7 @@ use crate::calls::{Client, add, code, key};
 use crate::expensive::patiently;
 use crate::hostile::{HTTP2_PREFACE, frame, grpc_head};
 use crate::over_http::{field, post, post_part};
+use crate::repeats::start_allowing_repeats;
 
 const COMMIT: &str = "/google.datastore.v1.Datastore/Commit";
 // The kinds of HTTP/2's frames.
@@ -81,7 +82,7 @@ pub fn without_id(mutations: Vec<pb::Mutation>) -> pb::CommitRequest {
 /// Bug 1520. Java's client sends a commit again after `DEADLINE_EXCEEDED`, whether that is ours or its own.
 #[tokio::test(flavor = "multi_thread")]
 async fn javas_commit_in_doubt_gets_unknown_before_its_deadline() {
-    let running = Running::start(|_| {}).await;
+    let running = start_allowing_repeats().await;
     let (node, commit) = (&running.nodes[0], without_id(vec![insert("mailbox/?")]));
     Client::plain(node).commit(None, &[add("mailbox", 1)]).await.unwrap();
     running.demo.inject(Fault::Dark { region: node.region }).await.unwrap();
@@ -273,7 +274,7 @@ async fn a_node_that_stops_waits_for_a_slow_client_to_take_the_answer_to_its_com
 /// Bug 3094. Java's time-out ends while its node waits for a majority. The node is paused, so it finds the copy together with the hang-up.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_refuses_javas_copy_of_a_commit_that_it_had_not_answered() {
-    let running = Running::start(|_| {}).await;
+    let running = start_allowing_repeats().await;
     let (node, body) = (&running.nodes[0], without_id(vec![add("unread", 1)]).encode_to_vec());
     let (client, send) = (Client::plain(node), || post(node, "commit", JAVA, &body));
     for _ in 0..2 {
@@ -454,7 +455,7 @@ async fn cancelled_calls_waste_no_blocks_of_ids() {
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue 3094:")]
 async fn known_issue_3094_javas_copy_does_not_apply_at_another_node() {
-    let running = Running::start(|_| {}).await;
+    let running = start_allowing_repeats().await;
     let body = without_id(vec![add("unread", 1)]).encode_to_vec();
     for node in &running.nodes[..2] {
         _ = patiently(async || post(node, "commit", JAVA, &body).await).await;

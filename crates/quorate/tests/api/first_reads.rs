@@ -10,7 +10,7 @@ use tonic::{Code, Status};
 use crate::Running;
 use crate::calls::{Client, add, code, key};
 use crate::expensive::patiently;
-use crate::over_http::{field, post};
+use crate::over_http::{KEEPS_IDS, field, post};
 
 pub const PYTHON: &str = "gl-python/3.11.7 grpc/1.86.1 gccl/2.27.0";
 pub const GO: &str = "gl-go/1.25.0 gccl/1.29.0 grpc/";
@@ -82,7 +82,7 @@ async fn clients_that_can_begin_two_transactions_for_one_must_begin_it_first() {
                 read(node, method, library, &[begun, begin()].concat(), "counter").await
             ));
         }
-        assert!(!read(node, method, "", &begin(), "counter").await.unwrap().is_empty());
+        assert!(!read(node, method, KEEPS_IDS, &begin(), "counter").await.unwrap().is_empty());
     }
 }
 
@@ -93,7 +93,7 @@ async fn a_read_that_names_a_transaction_and_asks_for_a_new_one_stays_in_the_nam
     for (method, node) in READS.into_iter().zip(&running.nodes) {
         let transaction = client.begin().await.unwrap();
         let both = [field(2, &transaction), begin()].concat();
-        assert_eq!(read(node, method, "", &both, method).await.unwrap(), Bytes::new());
+        assert_eq!(read(node, method, KEEPS_IDS, &both, method).await.unwrap(), Bytes::new());
         client.commit(None, &[add(method, 1)]).await.unwrap();
         assert_eq!(code(client.commit(Some(&transaction), &[add(method, 1)]).await), Code::Aborted);
     }
@@ -113,7 +113,7 @@ async fn a_lookup_that_begins_a_transaction_defers_nothing() {
         let put =
             pb::Mutation { operation: Some(pb::mutation::Operation::Upsert(entity)), ..Default::default() };
         Client::plain(node).commit(None, &[put]).await.unwrap();
-        match post(node, "lookup", "", &request).await {
+        match post(node, "lookup", KEEPS_IDS, &request).await {
             Ok(reply) => assert_eq!(pb::LookupResponse::decode(reply).unwrap().found.len(), number),
             Err(refusal) => assert!(number > 3 && refusal.code() == Code::InvalidArgument, "{refusal}"),
         }
@@ -128,17 +128,17 @@ async fn known_issue_3110_a_read_of_nodes_client_begins_a_transaction() {
     assert!(!is_told_to_begin_first(answer), "known issue 3110: it is refused");
 }
 
-/// Go's and Node's clients begin a transaction with each of two first reads, and commit the last.
+/// Bug 3097. A call without headers may be Go's or Node's behind a proxy, which would lose the id.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue 3097:")]
-async fn known_issue_3097_a_library_without_any_of_its_headers_loses_no_update() {
-    let running = Running::start(|_| {}).await;
-    let (node, client) = (&running.nodes[0], Client::plain(&running.nodes[0]));
-    let first_read = async |path| patiently(async || read(node, "lookup", "", &begin(), path).await).await;
-    let (Ok(_lost), Ok(kept)) = (first_read("counter").await, first_read("counter/other").await) else {
-        return;
-    };
-    patiently(async || client.commit(None, &[add("counter", 1)]).await).await.unwrap();
-    let outcome = patiently(async || client.commit(Some(&kept), &[add("counter", 1)]).await).await;
-    assert_eq!(code(outcome), Code::Aborted, "known issue 3097: what it has read had changed");
+async fn a_caller_that_names_no_library_begins_a_transaction_with_a_read_only_if_it_says_that_it_keeps_the_id()
+ {
+    let (running, gateways) = crate::through_gateways::start().await;
+    for at in [&running.nodes[0], &gateways[0]] {
+        for method in READS {
+            let first_read =
+                async |caller| patiently(async || read(at, method, caller, &begin(), "counter").await).await;
+            assert!(is_told_to_begin_first(first_read("").await), "{method}");
+            assert!(!first_read(KEEPS_IDS).await.unwrap().is_empty());
+        }
+    }
 }

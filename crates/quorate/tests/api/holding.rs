@@ -62,8 +62,13 @@ impl Raw {
 
     /// The frames of a new call. Without a request, it never gets its body.
     pub fn call(&mut self, request: Option<&pb::LookupRequest>) -> Vec<u8> {
-        let head =
-            [b"\x83\x86\x04", &[LOOKUP.len() as u8][..], LOOKUP.as_bytes(), b"\x0f\x10\x10application/grpc"];
+        let head = [
+            b"\x83\x86\x04",
+            &[LOOKUP.len() as u8][..],
+            LOOKUP.as_bytes(),
+            b"\x0f\x10\x10application/grpc",
+            b"\x00\x1fx-quorate-keeps-transaction-ids\x04true",
+        ];
         self.stream += 2;
         let body = request.map(Message::encode_to_vec).map(|message| {
             frame(0, 1, self.stream, &[&[0][..], &(message.len() as u32).to_be_bytes(), &message].concat())

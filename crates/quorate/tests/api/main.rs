@@ -13,6 +13,7 @@ mod long_reads;
 mod over_http;
 mod provisional;
 mod proxies;
+mod repeats;
 mod restoring;
 mod retries;
 mod revocation;

@@ -7,6 +7,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tonic::Status;
 
+/// The header by which a program may begin a transaction with a read. In place of a library, it stands for such a program.
+pub const KEEPS_IDS: &str = "x-quorate-keeps-transaction-ids";
+
 #[derive(Message)]
 struct RpcStatus {
     #[prost(int32, tag = "1")]
@@ -35,7 +38,11 @@ pub async fn post_part(
     body: &[u8],
     length: usize,
 ) -> Result<Bytes, Status> {
-    let name = if library.is_empty() { String::new() } else { format!("X-Goog-Api-Client: {library}\r\n") };
+    let name = match library {
+        "" => String::new(),
+        KEEPS_IDS => format!("{KEEPS_IDS}: true\r\n"),
+        _ => format!("X-Goog-Api-Client: {library}\r\n"),
+    };
     let head = format!(
         "POST /v1/projects/demo:{method} HTTP/1.1\r\nHost: {}\r\nConnection: close\r\n{name}\
          Content-Type: application/x-protobuf\r\nContent-Length: {length}\r\n\r\n",

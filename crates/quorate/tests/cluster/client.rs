@@ -194,3 +194,10 @@ pub fn integer(value: &pb::Value) -> i64 {
     let Some(ValueType::IntegerValue(integer)) = value.value_type else { panic!("not an integer") };
     integer
 }
+
+/// A request of a program that may begin a transaction with a read.
+pub fn keeping_ids<T>(message: T) -> tonic::Request<T> {
+    let mut request = tonic::Request::new(message);
+    request.metadata_mut().insert("x-quorate-keeps-transaction-ids", "true".parse().unwrap());
+    request
+}

@@ -66,7 +66,7 @@ impl Caller {
     }
 
     async fn lookup(&self, how: ConsistencyType, keys: Vec<pb::Key>) -> Result<()> {
-        self.0.clone().lookup(lookup(self.1, how, keys)).await.map(drop)
+        self.0.clone().lookup(crate::client::keeping_ids(lookup(self.1, how, keys))).await.map(drop)
     }
 
     async fn query(&self, how: ConsistencyType, query: pb::Query) -> Result<pb::QueryResultBatch> {

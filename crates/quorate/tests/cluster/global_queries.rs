@@ -78,7 +78,7 @@ impl Mail {
             read_options: self.1.clone().or(request.read_options),
             ..request
         };
-        Ok(self.0.clone().run_query(request).await?.into_inner().batch.unwrap())
+        Ok(self.0.clone().run_query(crate::client::keeping_ids(request)).await?.into_inner().batch.unwrap())
     }
 
     /// Reads one batch, and makes the query that for the rest. Returns whether there is any.

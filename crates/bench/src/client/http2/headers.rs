@@ -143,8 +143,6 @@ impl Encoder {
             self.field(Field::Authorization, origin);
         }
         if let Some(project) = project {
-            // Without this, a node would take it for one of Google's libraries behind a proxy.
-            self.literal(0, "user-agent", "grpc-quorate-bench");
             self.literal(0, "x-goog-request-params", &format!("project_id={project}"));
         }
         &self.block

@@ -85,9 +85,13 @@ impl Neighbour {
                         self.tally.update(|tally| Tally { abandoned: tally.abandoned + 1, ..tally });
                     }
                 }
-                Step::Begin(lookup) => {
-                    let answer = self.call(caller, Method::Lookup, lookup.clone()).await.unwrap_or_default();
-                    transaction = pb::LookupResponse::decode(answer).unwrap_or_default().transaction;
+                Step::Begin(request) => {
+                    let answer = self
+                        .call(caller, Method::BeginTransaction, request.clone())
+                        .await
+                        .unwrap_or_default();
+                    transaction =
+                        pb::BeginTransactionResponse::decode(answer).unwrap_or_default().transaction;
                 }
                 Step::InTransaction(method, request) => {
                     drop(self.call(caller, *method, request(&transaction)).await)

@@ -84,7 +84,7 @@ pub enum Step {
     Call(Method, Bytes),
     /// The caller does not wait for the answer.
     HangUp(Method, Bytes),
-    /// A lookup that begins a transaction.
+    /// The request that begins a transaction.
     Begin(Bytes),
     InTransaction(Method, Naming),
 }
@@ -166,14 +166,7 @@ fn script(load: Load, group: i64) -> Vec<Step> {
 
 /// Runs dear queries that find nothing at once, then has `change` rewrite what they cover, and then commits.
 fn transaction(group: i64, change: Step) -> Vec<Step> {
-    let begin = ConsistencyType::NewTransaction(pb::TransactionOptions::default());
-    let read_options = Some(pb::ReadOptions { consistency_type: Some(begin) });
-    let begin = pb::LookupRequest {
-        project_id: PROJECT.into(),
-        keys: vec![root(group)],
-        read_options,
-        ..Default::default()
-    };
+    let begin = pb::BeginTransactionRequest { project_id: PROJECT.into(), ..Default::default() };
     // The filter on the key spares the read its scan, but every replica must try each changed entity.
     let nowhere = value(ValueType::KeyValue(child(root(group), "Document", -1)));
     let query = dear_filters(group, 97).filter("__key__", Operator::Equal, nowhere).build();

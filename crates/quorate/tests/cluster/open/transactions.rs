@@ -67,7 +67,7 @@ async fn known_issue_2283_a_read_only_transaction_gets_its_read_of_busy_groups()
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "known issue 3121:")]
 async fn known_issue_3121_javas_commit_without_a_majority_gets_a_retryable_error() {
-    let rig = three_regions(|_| {}).await;
+    let rig = three_regions(|options| options.settings.push("allow_repeatable_commits=true".into())).await;
     let is_unknown = ever(async |round| {
         rig.mend().await;
         insist(async || rig.client(UsEast).mark(round, 1).await).await;

@@ -1,0 +1,68 @@
+//! Bugs 135, 305, 307 and 3094. A node refuses the commits that their library may repeat, and a gateway takes them.
+
+use prost::Message;
+use quorate_entity::pb;
+use quorate_entity::pb::commit_request::{Mode, TransactionSelector};
+use quorate_lab::NodeInfo;
+use tonic::{Code, Status};
+
+use crate::Running;
+use crate::calls::{Client, add};
+use crate::commits::{JAVA, without_id};
+use crate::expensive::patiently;
+use crate::first_reads::{GO, NODE, PYTHON};
+use crate::over_http::post;
+use crate::retries::RUBY;
+
+const OLD_PHP: &str = "gl-php/8.2.7 gccl/1.34.2 gapic/1.34.2 gax/1.36.0 grpc/1.65.0";
+const PHP: &str = "gl-php/8.2.7 gccl/2.4.3 gapic/2.4.3 gax/1.38.0 grpc/1.65.0";
+const WAYS: [&str; 3] = ["outside a transaction", "single-use", "begun"];
+
+/// A demo whose nodes take every library's commits.
+pub async fn start_allowing_repeats() -> Running {
+    Running::start(|options| options.settings = vec!["allow_repeatable_commits=true".into()]).await
+}
+
+/// Counts once, in one of the [`WAYS`]. A transaction that is begun has its home at `home`.
+async fn count(at: &NodeInfo, home: &NodeInfo, library: &str, way: &str) -> Result<(), Status> {
+    let transaction_selector = match way {
+        "begun" => Some(TransactionSelector::Transaction(Client::plain(home).begin().await?)),
+        "single-use" => Some(TransactionSelector::SingleUseTransaction(Default::default())),
+        _ => None,
+    };
+    let mode = if transaction_selector.is_some() { Mode::Transactional } else { Mode::NonTransactional };
+    let request =
+        pb::CommitRequest { mode: mode.into(), transaction_selector, ..without_id(vec![add(&at.name, 1)]) };
+    post(at, "commit", library, &request.encode_to_vec()).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_refuses_exactly_the_commits_that_their_library_may_repeat_and_a_gateway_takes_them() {
+    let (running, gateways) = crate::through_gateways::start().await;
+    let (node, home, gateway, mut taken) = (&running.nodes[0], &running.nodes[1], &gateways[0], 0);
+    let libraries = [(JAVA, 3), (GO, 2), (OLD_PHP, 2), (PHP, 0), (RUBY, 0), (PYTHON, 0), (NODE, 0), ("", 0)];
+    for (library, refused_ways) in libraries {
+        for (place, way) in WAYS.into_iter().enumerate() {
+            patiently(async || count(gateway, gateway, library, way).await).await.unwrap();
+            match patiently(async || count(node, home, library, way).await).await {
+                Ok(()) if place >= refused_ways => taken += 1,
+                Err(why) if place < refused_ways => {
+                    assert!(
+                        why.code() == Code::FailedPrecondition && why.message().contains("quorate gateway")
+                    );
+                }
+                answer => panic!("{library}, {way}: {answer:?}"),
+            }
+        }
+    }
+    assert_eq!(Client::plain(node).get(None, &node.name).await.unwrap(), taken);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_setting_lets_a_node_take_them() {
+    let running = start_allowing_repeats().await;
+    let node = &running.nodes[0];
+    for way in WAYS {
+        patiently(async || count(node, node, JAVA, way).await).await.unwrap();
+    }
+}
