@@ -41,8 +41,6 @@ def fill(box):
         os.write(sys.stdout.fileno(), f"{box} {put(box)}\n".encode())
 
 
+threading.Thread(target=lambda: (os.read(0, 1), ended.set()), daemon=True).start()
 with ThreadPoolExecutor(len(boxes)) as pool:
-    filling = pool.map(fill_with_numbers if "NUMBERED" in os.environ else fill, boxes)
-    sys.stdin.read()
-    ended.set()
-    list(filling)
+    list(pool.map(fill_with_numbers if "NUMBERED" in os.environ else fill, boxes))

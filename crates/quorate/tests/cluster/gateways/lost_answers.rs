@@ -18,6 +18,7 @@ type Library = [&'static str; 2];
 const GO: Library = ["grpc-go/1.80.0", "gl-go/1.25.0 gccl/1.29.0"];
 const NDB: Library = ["google-cloud-ndb/2.7.1", "cred-type/u"];
 const JAVA: Library = ["grpc-java-netty/1.76.0", "gl-java/17.0.15 gccl/2.37.0"];
+const OLD_PHP: Library = ["grpc-php/1.65.0", "gl-php/8.2.7 gccl/1.34.2"];
 const MOMENT: Duration = Duration::from_millis(300);
 
 /// One gRPC connection of a library.
@@ -128,7 +129,7 @@ async fn a_copy_after_a_broken_connection_does_not_apply_even_if_it_overtakes_th
     let insert =
         [pb::Mutation { operation: Some(pb::mutation::Operation::Insert(taken)), ..Default::default() }];
     scene.rig.client(Region::UsEast).commit(None, insert.to_vec()).await.unwrap();
-    for library in [GO, NDB, JAVA] {
+    for library in [GO, NDB, JAVA, OLD_PHP] {
         for (holder, others, overtakes) in [
             (&scene.before, &[][..], false),
             (&scene.before, &[], true),
