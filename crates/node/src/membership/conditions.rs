@@ -5,6 +5,10 @@ use serde::{Deserialize, Serialize};
 
 use super::Membership;
 
+const DIRECT_COMMITS: &str = "After the upgrade, nodes refuse these writes unless they come through a gateway: all of Java's \
+    client, and those outside a transaction of Go's client, ndb and PHP's client before version 2. Give such applications a \
+    gateway first, or set allow_repeatable_commits = true on every node.";
+
 /// What one node has to say before an upgrade. Each entry is a whole sentence that tells the operator what to do.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Conditions {
@@ -17,7 +21,11 @@ pub(super) struct Conditions {
 impl Membership {
     /// This node's conditions for raising the cluster from one version to another. Every node is asked.
     pub(super) async fn conditions(&self, from: u32, to: u32) -> Conditions {
-        let _turns_on = |feature: version::Feature| feature.is_allowed_at(to) && !feature.is_allowed_at(from);
-        Conditions::default()
+        let turns_on = |feature: version::Feature| feature.is_allowed_at(to) && !feature.is_allowed_at(from);
+        let mut conditions = Conditions::default();
+        if turns_on(version::Feature::DirectCommitsAreGuarded) && !self.node.config.allow_repeatable_commits {
+            conditions.warnings.push(DIRECT_COMMITS.into());
+        }
+        conditions
     }
 }
