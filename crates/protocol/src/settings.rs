@@ -96,8 +96,6 @@ pub struct Settings {
     pub is_intact: fn(&Txn) -> bool,
     /// The name of the clock that the host is told the time by.
     pub clock: ClockName,
-    /// Whether the cluster's version has closed times. Campaigns then allow for a close before they have heard of one.
-    pub closes_times: bool,
 }
 
 impl Default for Settings {
@@ -131,7 +129,6 @@ impl Default for Settings {
             compared_groups: 16,
             is_intact: |_| true,
             clock: ClockName::default(),
-            closes_times: false,
         }
     }
 }

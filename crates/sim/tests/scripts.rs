@@ -3,7 +3,6 @@
 use std::fs;
 use std::path::Path;
 
-use quorate_protocol::Settings;
 use quorate_sim::script::Script;
 
 fn play(folder: &str) {
@@ -13,13 +12,12 @@ fn play(folder: &str) {
         println!("{}", path.display());
         goldenscript::run(&mut Script::default(), &path).expect("the script is valid");
         let script = fs::read_to_string(&path).expect("the script can be read");
-        play_with(&script, &format!("idle_ping_factor={}", Settings::default().idle_ping_factor));
+        play_with(&script, "idle_ping_factor=1");
         play_with(&script, "forecasts=none");
-        play_with(&script, "closes_times=true");
     }
 }
 
-/// Idle nodes ping less often than those of a script, a disk may decline to forecast, and a new cluster closes times. That
+/// Busy nodes ping more often than the idle ones of a script, and a disk may decline to forecast. That
 /// may change who leads and the order of the answers, but all that the script waits for must still happen, and no promise may break.
 fn play_with(script: &str, option: &str) {
     let cluster = format!("\ncluster {option}");

@@ -54,7 +54,7 @@ fn a_rebooted_node_recovers_beside_a_slow_region() {
 
 /// Closes change a run's timing, so a seed that once found a bug is run both with and without them.
 fn passes(quorum: Quorum, seed: u64) {
-    for plan in Plan::draw_for(quorum, seed).at_both_versions() {
+    for plan in Plan::draw_for(quorum, seed).and_its_quiet_twin() {
         assert_eq!(plan.run(false).failure, None, "seed {seed}, {:?}", plan.setup.settings);
     }
 }
@@ -134,7 +134,7 @@ fn reads_end_although_each_fence_is_chosen_under_the_next_leader() {
 fn sound_copies_get_the_entries_of_an_unrepeatable_one_without_an_operator() {
     for seed in [76_240_680, 76_407_263] {
         for timing in (0..1000).chain([Plan::draw(seed).setup.seed]) {
-            let [mut plan, _] = Plan::draw(seed).at_both_versions();
+            let [_, mut plan] = Plan::draw(seed).and_its_quiet_twin();
             plan.setup.seed = timing;
             let outcome = plan.run(false);
             assert_eq!(outcome.failure, None, "plan {seed}, timing {timing}");

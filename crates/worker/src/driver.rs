@@ -109,7 +109,6 @@ impl Driver {
             held_bytes_in_all: options.share(whole.held_bytes_in_all).max(whole.held_bytes),
             is_intact: |txn| quorate_entity::unseal(txn).is_some(),
             clock: quorate_transport::clock_name(),
-            closes_times: true,
             ..whole.clone()
         };
         let state = |saved| State {

@@ -38,7 +38,6 @@ impl Group {
         votes.extend(promises.iter().flat_map(|it| it.votes()));
         votes.sort_by_key(|vote| vote.ballot);
         let highest: BTreeMap<Slot, Vote> = votes.into_iter().map(|vote| (vote.slot, vote)).collect();
-        let may_close = cx.env.settings.closes_times || cx.replica.floor(cx.region()) > 0;
         let mut findings = Findings { inherited, likeliest: BTreeMap::new(), dropped: 0, to_note: None };
         for (slot, vote) in highest {
             let (ballot, mut entry) = (vote.ballot, entry_to_finish(cx, vote));
@@ -54,7 +53,7 @@ impl Group {
             let is_known = || promises.iter().filter(|it| has_told(it)).count() + 1 >= cx.quorum().majority();
             if is_first && entry.is_below(counted) && !Rule::CampaignHeedsCensus.is_off() {
                 (entry, findings.dropped) = (Entry::default(), findings.dropped + 1);
-            } else if is_first && may_close && is_within_reach(cx.env, slot, inherited.applied) && !is_known()
+            } else if is_first && is_within_reach(cx.env, slot, inherited.applied) && !is_known()
             {
                 findings.to_note = Some(slot).filter(|_| !Rule::SlotIsNotedFirst.is_off());
             }

@@ -8,7 +8,7 @@ use quorate_protocol::{LeasePolicy, Quorum, Settings};
 use super::draw::Draw;
 use super::episode::{Episode, Kind};
 use crate::names::Nodes;
-use crate::world::{Cue, MILLIS, Micros, Pace, SECOND, Setup};
+use crate::world::{Cue, MILLIS, Micros, Pace, SECOND, Setup, USUAL_STAMP_AGE};
 
 /// One random run, before it has begun.
 #[derive(Clone, Debug)]
@@ -37,7 +37,7 @@ impl Plan {
     pub fn draw_for(quorum: Quorum, seed: u64) -> Plan {
         let random = &mut Rng::with_seed(Rng::with_seed(seed).u64(..));
         let has_standstills = seed % 9 == 2;
-        let mut settings = Settings { quorum, trusts_own_clock: !has_standstills, ..settings(random) };
+        let mut settings = Settings { quorum, trusts_own_clock: seed % 9 == 4, ..settings(random) };
         settings.compared_groups = [1, 0, Settings::default().compared_groups, 0][(seed / 2 % 4) as usize];
         if seed.is_multiple_of(7) {
             settings.held_bytes = [0, 200][(seed % 2) as usize];
@@ -64,6 +64,7 @@ impl Plan {
             conflicts: seed.is_multiple_of(5),
             strained_until: if seed % 17 == 3 { 5 * SECOND } else { 0 },
             closes_until: 0,
+            stamp_age: if matches!(seed % 9, 4 | 7) { 0 } else { USUAL_STAMP_AGE },
             closes_often: matches!(seed % 31, 2 | 4..=8 | 20..=23),
             forecasters: match seed % 19 {
                 0..3 => Nodes::default(),
@@ -73,10 +74,7 @@ impl Plan {
             seed: random.u64(..),
         };
         let length = random.u64(2 * SECOND..12 * SECOND);
-        // A new cluster always closes times, and a fifth of the seeds stand for one that has yet to be upgraded.
-        if !matches!(seed % 31, 0 | 9 | 13 | 17 | 25 | 28) {
-            (setup.closes_until, setup.settings.closes_times) = (length, true);
-        }
+        setup.closes_until = length;
         let (groups, heal_majority_first) = (random.one_of(&[1, 1, 1, 2, 2, 3, 6]), random.percent(40));
         Plan {
             setup,
@@ -88,14 +86,14 @@ impl Plan {
         }
     }
 
-    /// This plan for a cluster at version 12, which closes no times, and for one at version 13.
-    pub fn at_both_versions(self) -> [Plan; 2] {
-        [false, true].map(|closes_times| {
-            let mut plan = self.clone();
-            plan.setup.settings.closes_times = closes_times;
-            plan.setup.closes_until = if closes_times { plan.length } else { 0 };
-            plan
-        })
+    /// This plan as it was drawn, and with no closes and nodes that trust their clocks. The two differ in their timing.
+    pub fn and_its_quiet_twin(self) -> [Plan; 2] {
+        let mut quiet = self.clone();
+        quiet.setup.closes_until = 0;
+        if !self.has_standstills {
+            (quiet.setup.settings.trusts_own_clock, quiet.setup.stamp_age) = (true, 0);
+        }
+        [self, quiet]
     }
 }
 
@@ -105,11 +103,10 @@ pub(crate) fn settings(random: &mut Rng) -> Settings {
     let (lease, ping_every) =
         random.one_of(&[(500, 50), (500, 100), (500, 100), (300, 100), (100, 50), (1000, 150)]);
     Settings {
-        closes_times: false,
         quorum: usual.quorum,
         shards: random.one_of(&[1, 1, 1, 2, 3]),
         lease_policy: random.one_of(&[Adaptive, Adaptive, Adaptive, All, All, None]),
-        trusts_own_clock: true,
+        trusts_own_clock: usual.trusts_own_clock,
         first_reads: usual.first_reads,
         ousted_groups: usual.ousted_groups,
         lease: Duration::from_millis(lease),
@@ -135,7 +132,7 @@ pub(crate) fn settings(random: &mut Rng) -> Settings {
         catch_up_budget: random.one_of(&[20_000, usual.catch_up_budget, usual.catch_up_budget]),
         catch_up_window: random.one_of(&[0, 1, usual.catch_up_window, usual.catch_up_window]),
         demand_window: random.one_of(&[1, usual.demand_window]),
-        compared_groups: 0,
+        compared_groups: usual.compared_groups,
         is_intact: usual.is_intact,
         clock: usual.clock,
     }

@@ -21,7 +21,7 @@ pub use self::shake::Shaken;
 use crate::disk::WRONG;
 use crate::names::{self, Node, Nodes, letters};
 use crate::rows::{Keys, Rows, Write};
-use crate::world::{Ask, Cue, Fault, MILLIS, Micros, Pace, Reply, Request, SECOND, Setup, World};
+use crate::world::{Ask, Cue, Fault, MILLIS, Micros, Pace, Reply, Request, SECOND, Setup, USUAL_STAMP_AGE, World};
 
 /// A command that waits for something gives up after this long.
 const LIMIT: Micros = 60 * SECOND;
@@ -182,18 +182,13 @@ impl goldenscript::Runner for Script {
 }
 
 fn setup(options: &[(String, String)], base: Option<Settings>) -> Result<Setup, Box<dyn Error>> {
-    // Many scripts rest on when pings are sent, which must not depend on how long they have been idle.
-    // Settings that were drawn for a shaken script keep the slower idle pings that nodes use.
-    let steady = Settings { idle_ping_factor: 1, compared_groups: 0, ..Settings::default() };
-    // Most scripts have no gateway, and stop no clock. Their reads are to use leases all the same.
-    let mut settings = Settings { shards: 1, trusts_own_clock: true, ..base.unwrap_or(steady) };
+    let mut settings = Settings { shards: 1, ..base.unwrap_or_default() };
     let mut forecasters = Nodes::ALL;
     for (name, value) in options {
         match (name.as_str(), value.as_str()) {
             ("readers", "all") => settings.lease_policy = LeasePolicy::All,
             ("readers", "none") => settings.lease_policy = LeasePolicy::None,
             ("trusts_own_clock", _) => settings.trusts_own_clock = value.parse()?,
-            ("closes_times", _) => settings.closes_times = value.parse()?,
             ("forecasts", "none") => forecasters = Nodes::default(),
             ("regions", _) => settings.quorum = value.parse::<usize>()?.try_into()?,
             ("shards", _) => settings.shards = value.parse()?,
@@ -228,6 +223,7 @@ fn setup(options: &[(String, String)], base: Option<Settings>) -> Result<Setup, 
         conflicts: false,
         strained_until: 0,
         closes_until: 0,
+        stamp_age: USUAL_STAMP_AGE,
         closes_often: false,
         forecasters,
         seed: 0,

@@ -22,20 +22,15 @@ pub struct Shaken {
     random: Rng,
     /// How often something else happens after a command.
     percent: u32,
-    closes_times: bool,
     stage: Option<Stage>,
 }
 
 impl Shaken {
-    /// Plays it at version 12 and at version 13. Returns the promise that is broken, if one is.
+    /// Returns the promise that is broken, if one is.
     pub fn play(text: &str, seed: u64) -> Option<String> {
-        [false, true].into_iter().find_map(|closes_times| Shaken::play_once(text, seed, closes_times))
-    }
-
-    fn play_once(text: &str, seed: u64, closes_times: bool) -> Option<String> {
         let mut random = Rng::with_seed(Rng::with_seed(seed).u64(..));
         let mut shaken =
-            Shaken { percent: random.one_of(&[0, 10, 30, 60]), random, closes_times, stage: None };
+            Shaken { percent: random.one_of(&[0, 10, 30, 60]), random, stage: None };
         let played =
             panic::catch_unwind(panic::AssertUnwindSafe(|| goldenscript::generate(&mut shaken, text)));
         played.err().map(|panic| crate::panic_message(&*panic))
@@ -50,15 +45,9 @@ impl goldenscript::Runner for Shaken {
         if let Command::Cluster(options) = command {
             let mut setup = setup(options, random.bool().then(|| plan::settings(random)))?;
             (setup.pace.outliers, setup.seed) = (Some(random.one_of(&[0, 5])), random.u64(..));
-            setup.settings.closes_times = self.closes_times;
             self.stage = Some(Stage::new(setup, 5 * SECOND, false));
         } else if let Some(stage) = &mut self.stage {
-            use Command::{BeginClose, Close, CloseToFence, ReadAt};
-            if self.closes_times
-                || !matches!(command, Close(..) | BeginClose(..) | CloseToFence(..) | ReadAt(..))
-            {
-                let _ = stage.run(command);
-            }
+            let _ = stage.run(command);
             while random.percent(self.percent) {
                 disturb(stage, random);
             }

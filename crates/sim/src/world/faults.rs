@@ -221,7 +221,7 @@ impl World {
                 (nodes & self.awake()).iter().for_each(|node| self.process(node).paused = true)
             }
             Fault::Freeze(node) => self.freeze(node),
-            Fault::Stamp(millis) => self.stamp_age = millis * MILLIS,
+            Fault::Stamp(millis) => self.setup.stamp_age = millis * MILLIS,
             Fault::Resume(nodes) => (nodes & all).iter().for_each(|node| self.resume(node)),
             Fault::Hurry(nodes, fast) => {
                 let (now, rate) = (self.now(), Clock::RATES[usize::from(fast)]);

@@ -38,6 +38,9 @@ use crate::oracle::Oracle;
 /// How often nodes dial their peers, time out silent links, and look at the shard map.
 const HOUSEKEEPING_EVERY: Micros = 100 * MILLIS;
 
+/// How old the readings are that a gateway stamps its reads with.
+pub const USUAL_STAMP_AGE: Micros = 550 * MILLIS;
+
 /// What is fixed for a whole run.
 #[derive(Clone, Debug)]
 pub struct Setup {
@@ -56,6 +59,8 @@ pub struct Setup {
     pub closes_until: Micros,
     /// Whether clients ask for that all the time. Otherwise they seldom do, and nodes also do it in the background.
     pub closes_often: bool,
+    /// How old the reading is that reads are stamped with. With zero they are those of direct callers, who stamp nothing.
+    pub stamp_age: Micros,
     /// The nodes whose disks make forecasts. The others decline, as a real one does that is short of memory.
     pub forecasters: Nodes,
     pub seed: u64,
@@ -105,8 +110,6 @@ pub struct World {
     /// The shard map, and who really has each replica.
     placements: Vec<PerRegion<Placement>>,
     next_ticket: u64,
-    /// How old the reading is that reads are stamped with, or zero if they are not.
-    stamp_age: Micros,
     /// Paths taken, by the world and by processes that have ended.
     counts: BTreeMap<String, u64>,
 }
@@ -133,7 +136,6 @@ impl World {
             network: Network::new(),
             placements: rows.iter().map(|row| row.map(Placement::founding)).collect(),
             next_ticket: 0,
-            stamp_age: 0,
             counts: BTreeMap::new(),
             setup,
         };

@@ -88,15 +88,15 @@ impl World {
 
     /// The stamp of a read that begins now.
     pub(super) fn stamp(&self, node: Node) -> ReadStamp {
-        if self.stamp_age == 0 {
+        if self.setup.stamp_age == 0 {
             return ReadStamp::NONE;
         }
-        let asked = self.now().saturating_sub(self.stamp_age);
+        let asked = self.now().saturating_sub(self.setup.stamp_age);
         let reading = match self.standstill(node).filter(|it| it.ended > Some(asked)) {
             Some(standstill) => standstill.clock_before.read(asked.min(standstill.began)),
             None => self.machines[node.index()].clock.read(asked),
         };
-        ReadStamp { reading, elapsed: Duration::from_micros(self.stamp_age) }
+        ReadStamp { reading, elapsed: Duration::from_micros(self.setup.stamp_age) }
     }
 
     /// When such a request that the node is given now counts as sent, and where the group's log ended then.
