@@ -15,14 +15,12 @@ reset e all
 join all all
 run 1000
 crash bc
-send a x=2
 run 20000
-write a x=3
+load writers=a rounds=10 every=500
 ---
 ";
     let played = Script::play(script).unwrap();
-    let last = played.lines().find(|line| line.starts_with("a writes x=3")).unwrap();
-    assert!(last.contains("slot"), "known issue 483: {last}");
+    assert!(!played.contains("unavailable"), "known issue 483: {played}");
 }
 
 /// Small entries are bounded by their bytes, as large ones are, and not by the 1,024 slots of a replica that can be spared.

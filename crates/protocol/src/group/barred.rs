@@ -53,8 +53,7 @@ impl Group {
             let is_known = || promises.iter().filter(|it| has_told(it)).count() + 1 >= cx.quorum().majority();
             if is_first && entry.is_below(counted) && !Rule::CampaignHeedsCensus.is_off() {
                 (entry, findings.dropped) = (Entry::default(), findings.dropped + 1);
-            } else if is_first && is_within_reach(cx.env, slot, inherited.applied) && !is_known()
-            {
+            } else if is_first && is_within_reach(cx.env, slot, inherited.applied) && !is_known() {
                 findings.to_note = Some(slot).filter(|_| !Rule::SlotIsNotedFirst.is_off());
             }
             findings.likeliest.insert(slot, entry);

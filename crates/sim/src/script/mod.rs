@@ -21,7 +21,9 @@ pub use self::shake::Shaken;
 use crate::disk::WRONG;
 use crate::names::{self, Node, Nodes, letters};
 use crate::rows::{Keys, Rows, Write};
-use crate::world::{Ask, Cue, Fault, MILLIS, Micros, Pace, Reply, Request, SECOND, Setup, USUAL_STAMP_AGE, World};
+use crate::world::{
+    Ask, Cue, Fault, MILLIS, Micros, Pace, Reply, Request, SECOND, Setup, USUAL_STAMP_AGE, World,
+};
 
 /// A command that waits for something gives up after this long.
 const LIMIT: Micros = 60 * SECOND;

@@ -29,8 +29,7 @@ impl Shaken {
     /// Returns the promise that is broken, if one is.
     pub fn play(text: &str, seed: u64) -> Option<String> {
         let mut random = Rng::with_seed(Rng::with_seed(seed).u64(..));
-        let mut shaken =
-            Shaken { percent: random.one_of(&[0, 10, 30, 60]), random, stage: None };
+        let mut shaken = Shaken { percent: random.one_of(&[0, 10, 30, 60]), random, stage: None };
         let played =
             panic::catch_unwind(panic::AssertUnwindSafe(|| goldenscript::generate(&mut shaken, text)));
         played.err().map(|panic| crate::panic_message(&*panic))
