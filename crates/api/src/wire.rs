@@ -117,6 +117,9 @@ pub struct Needs {
     pub max_lag: Option<quorate_route::LagLimit>,
     /// A commit of nothing pays for so many groups of a wide commit, whose parts follow one by one.
     pub groups_to_pay_for: usize,
+    /// A commit should get a higher version than this. Version 13 neither sends nor heeds it.
+    #[serde(deserialize_with = "unless_absent")]
+    pub above_version: Option<u64>,
 }
 
 /// What a node answers.

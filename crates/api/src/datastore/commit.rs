@@ -168,6 +168,7 @@ impl Call<'_> {
             }
             (Destination::One(None, _), None) => {}
         }
+        self.report_version(results.version());
         let now = self.node.stamp();
         let reply = self.in_proportion(size, move || results.into_message(transactional, now)).await;
         reply.ok_or_else(|| errors::results_changed(self.caller.library, self.handle.is_some()))

@@ -117,6 +117,9 @@ pub struct Answer {
     pub report: Report,
     /// No other replicas have had a part in it, if it is a snapshot read.
     pub source: Option<quorate_route::Holders>,
+    /// The version of a commit, unless that lies in the future. Version 13 does not say.
+    #[serde(deserialize_with = "crate::wire::unless_absent")]
+    pub version: Option<u64>,
 }
 
 impl Answer {
@@ -126,6 +129,7 @@ impl Answer {
             result: Err((status.code().into(), status.message().into())),
             report: Report::default(),
             source: None,
+            version: None,
         }
     }
 
@@ -148,6 +152,8 @@ pub struct Errand {
     /// The ticket that the step shows, or that of the home which it opens.
     pub(super) ticket: Option<Ticket>,
     pub(super) fate: Mutex<Fate>,
+    /// As in [`Answer::version`].
+    pub(super) version: Mutex<Option<u64>>,
 }
 
 /// The right that a step needs. A reader's transactions may read, since only a cancellation would reach a log.
@@ -175,8 +181,9 @@ impl Datastore {
             is_provisional,
         };
         let ticket = opens_a_home.then(new).or(step.ticket());
-        let errand =
-            (step != Step::Plain).then(|| Arc::new(Errand { step, naming, ticket, fate: Mutex::default() }));
+        let errand = (step != Step::Plain).then(|| {
+            Arc::new(Errand { step, naming, ticket, fate: Mutex::default(), version: Mutex::default() })
+        });
         // The caller notices a suspension of the machine from now on, and the boot clock has counted an earlier one.
         let caller = Caller::new(library, None).on_errand(errand.clone(), stamps, origin, needs);
         let deadline = match method.reads() {
@@ -188,6 +195,7 @@ impl Datastore {
         };
         let began = uptime();
         let result = self.call(method, caller, request, pass, Priority::Normal, deadline).await;
+        let version = errand.as_ref().and_then(|errand| *errand.version.lock());
         let fate = match errand {
             Some(errand) => *errand.fate.lock(),
             None if needs.groups_to_pay_for > 0 => match result.as_ref().map_err(Status::code) {
@@ -200,7 +208,7 @@ impl Datastore {
         match result {
             Ok(reply) => {
                 let source = method.reads().then(|| self.router.only_source_since(began)).flatten();
-                Answer { result: Ok(reply), report: Report { fate, ticket }, source }
+                Answer { result: Ok(reply), report: Report { fate, ticket }, source, version }
             }
             Err(status) => Answer { report: Report { fate, ticket: None }, ..Answer::refusal(status) },
         }

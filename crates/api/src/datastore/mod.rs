@@ -19,6 +19,7 @@ mod indexes;
 mod library;
 mod lifecycle;
 mod lookup;
+mod ordering;
 mod parts;
 mod prepare;
 mod read;
@@ -450,7 +451,7 @@ impl Call<'_> {
         if let Some(pass) = self.pass {
             pass.confirm(self.deadline).await?;
         }
-        Ok(stamp)
+        Ok(self.after_earlier_commits(stamp))
     }
 
     fn refusal(&self, rejected: Rejected) -> Status {

@@ -19,6 +19,7 @@ pub use super::errors::{may_be_an_echo, of_a_read, turns_out_committed, unlisted
 use super::gateway::Place;
 pub use super::in_progress::CommitsInProgress;
 use super::lifecycle::is_read_only;
+pub use super::ordering::HighestVersion;
 pub use super::parts::commit_parts;
 use super::prepare::{Action, Bulk, Sender, prepare, set_apart};
 pub use super::read::splice;

@@ -44,6 +44,11 @@ impl Results {
         self.add((0..self.keys.len()).collect(), committed)
     }
 
+    /// The highest version among the outcomes.
+    pub fn version(&self) -> Option<u64> {
+        self.groups.iter().map(|(_, committed)| committed.version).max()
+    }
+
     /// Encodes the reply, unless a part of it has changed. A transaction that has gone to no log has the time `now`.
     pub fn into_message(self, transactional: bool, now: u64) -> Option<Message> {
         let mut results =

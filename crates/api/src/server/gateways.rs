@@ -274,7 +274,12 @@ impl<'a> Conversation<'a> {
         charge.succeeded();
         self.send(
             number,
-            Reply::Answer(Answer { result: Ok(reply), report: Report::default(), source: None }),
+            Reply::Answer(Answer {
+                result: Ok(reply),
+                report: Report::default(),
+                source: None,
+                version: None,
+            }),
             Some(charge),
         );
         Some(())

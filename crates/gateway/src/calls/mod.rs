@@ -36,6 +36,7 @@ pub struct Calls {
     pub list: List,
     unread: Mutex<AllUnread>,
     commits: relay::CommitsInProgress,
+    highest: relay::HighestVersion,
     reads_provisionally: bool,
     started: quorate_protocol::Instant,
 }
@@ -56,6 +57,7 @@ impl Calls {
             list,
             unread: Mutex::default(),
             commits: Default::default(),
+            highest: Default::default(),
             reads_provisionally,
             started: uptime(),
         }
@@ -128,7 +130,16 @@ impl Calls {
             if is_global { (deadline, deadline - Instant::now()) } else { (end, WRITE_LIFE) };
         is_global.then(relay::lift_time_limit);
         let database = database.each_ref().map(String::as_str);
-        let call = Call { coordinator: &self.coordinator, nodes, caller, delivery, database, deadline, end };
+        let call = Call {
+            coordinator: &self.coordinator,
+            highest: &self.highest,
+            nodes,
+            caller,
+            delivery,
+            database,
+            deadline,
+            end,
+        };
         if let Some((read_only, read_time)) = begins {
             let terms = Terms { read_time, ..self.draw_terms(nodes, read_only, end).await? };
             if !previous.is_empty()

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use prost::Message as _;
+use quorate_api::relay::HighestVersion;
 use quorate_api::{Caller, Delivery, Library, Message, Method, Order, failed_harmlessly, wire};
 use quorate_entity::{pb, tenant_of};
 use quorate_route::Error;
@@ -30,6 +31,7 @@ static UPLOADS: [Semaphore; 64] = [const { Semaphore::const_new(UPLOAD_BYTES) };
 /// One call of a client, and what sending its steps needs.
 pub struct Call<'a, N> {
     pub coordinator: &'a Mutex<Coordinator>,
+    pub highest: &'a HighestVersion,
     pub nodes: &'a N,
     pub caller: Caller,
     pub delivery: Option<&'a Delivery<'a>>,
@@ -55,6 +57,7 @@ impl<N: Nodes> Call<'_, N> {
             true => Box::pin(self.await_room(order.size())).await,
             false => None,
         };
+        order.needs.above_version = order.method.writes().then(|| self.highest.get()).flatten();
         let mut end = self.within(patience);
         let (mut exchange, mut fate, mut last) =
             (Exchange::new(handle, ask, uptime()), Fate::Nothing, Ok(Message::default()));
@@ -155,6 +158,7 @@ impl<N: Nodes> Call<'_, N> {
         let (heard, result) = match sent {
             Ok(Answered { node, answer, has_strays }) => {
                 let Report { fate, ticket } = answer.report;
+                answer.version.inspect(|&version| self.highest.note(version, uptime()));
                 let home = ticket.zip(group).map(|(ticket, group)| Home { node, group, ticket });
                 let heard = Heard { fate, home, has_strays, is_passing: answer.may_differ_elsewhere() };
                 let result = answer.result.map_err(|(code, why)| match code.into() {

@@ -53,7 +53,11 @@ impl Script {
             ),
         };
         let node = NodeId { region: RegionId::new(0), number: 0 };
-        Ok(Answered { node, answer: quorate_api::Answer { result, report, source: None }, has_strays: false })
+        Ok(Answered {
+            node,
+            answer: quorate_api::Answer { result, report, source: None, version: None },
+            has_strays: false,
+        })
     }
 }
 
@@ -100,7 +104,16 @@ async fn run_as(
     let handle = Handle::new(database, calls.draw_terms(&nodes, false, deadline).await.unwrap());
     let (coordinator, caller) = (&calls.coordinator, Caller::new(library, None));
     coordinator.lock().begin(handle, Tenant::default(), uptime());
-    let call = Call { coordinator, nodes: &nodes, caller, delivery: None, database, deadline, end: deadline };
+    let call = Call {
+        coordinator,
+        highest: &calls.highest,
+        nodes: &nodes,
+        caller,
+        delivery: None,
+        database,
+        deadline,
+        end: deadline,
+    };
     let mut ended = None;
     for ask in asks {
         let method = if matches!(ask, Ask::Read(_)) { Method::Lookup } else { Method::Commit };

@@ -57,7 +57,12 @@ async fn converse(
         let pong =
             Pong { clock: quorate_transport::uptime(), active_workers: 1, are_links_full, ..Pong::default() };
         let answer = |result, fate| {
-            Reply::Answer(Answer { result, report: Report { fate, ticket: None }, source: None })
+            Reply::Answer(Answer {
+                result,
+                report: Report { fate, ticket: None },
+                source: None,
+                version: None,
+            })
         };
         let reply = match (request, habit) {
             (Request::Hello(_), _) => {

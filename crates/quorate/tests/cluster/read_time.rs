@@ -2,6 +2,7 @@
 
 mod clocks;
 mod cuts;
+mod ordering;
 mod uncut;
 
 use std::time::{Duration, SystemTime};
