@@ -104,6 +104,19 @@ class ClientTest < Minitest::Test
     assert_equal 6, found.all.count
   end
 
+  # Bug 5640. From its third request on, the client's lookup names no transaction.
+  def test_a_transaction_loses_no_update_after_a_lookup_of_three_replies
+    keys = (1..10).map { |id| message_key id }
+    keys.each { |key| @client.save large(key) }
+    assert_raises Google::Cloud::Datastore::TransactionError do
+      @client.transaction do |run|
+        last = run.find_all(*keys).all.to_a.last
+        @client.save counter(last.key, 1000)
+        run.save counter(last.key, last["n"] + 1)
+      end
+    end
+  end
+
   private
 
   def connect(host) = Google::Cloud::Datastore.new(project_id: "demo", emulator_host: host)
