@@ -57,3 +57,8 @@ The mark is also needless wherever it works. It needs a place that outlives the 
 The tests of the gateway keep their lists in the temporary folder in just that way. A pod's new container keeps no file but its volumes, and the chart puts the list in one.
 
 **A list that outlasts a reboot was not built.** A gateway listens only on loopback, so a reboot also ends every library that could send a copy. Only a tunnel from another machine would gain from it, and each commit would have to wait for a sync.
+
+## Nodes refuse these commits by default
+
+From version 14, [a cluster's node refuses them](../transactions/libraries-that-repeat-commits-use-a-gateway.md) unless they come through a gateway. A direct caller meets this bug only with `allow_repeatable_commits`, or at `quorate serve`.
+The test of the refusal is `a_node_refuses_exactly_the_commits_that_their_library_may_repeat_and_a_gateway_takes_them`. The tests that are expected to fail stay, for what is left.

@@ -32,3 +32,8 @@ That of bug 304.
 [A gateway](../transactions/a-gateway-decides-how-a-transaction-ends.md) closes the open part for every failure of nodes and networks.
 `a_transaction_is_settled_without_its_home_and_its_gateways_memory_but_not_without_the_list` shows it.
 It remains for direct callers, and for a gateway that stays down for 40 s.
+
+## Nodes refuse these commits by default
+
+From version 14, [a cluster's node refuses them](../transactions/libraries-that-repeat-commits-use-a-gateway.md) unless they come through a gateway. A direct caller meets this bug only with `allow_repeatable_commits`, or at `quorate serve`.
+The test of the refusal is `a_node_refuses_exactly_the_commits_that_their_library_may_repeat_and_a_gateway_takes_them`. The tests that are expected to fail stay, for what is left.

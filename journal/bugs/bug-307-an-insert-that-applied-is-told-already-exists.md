@@ -32,3 +32,8 @@ The tests of bug 135 include an insert.
 It remains for direct callers, and for a gateway that crashes and loses its list while the application lives on. [Bug 1520](bug-1520-java-sends-a-commit-in-doubt-again.md) ended Java's copy after `DEADLINE_EXCEEDED` for both.
 
 A running gateway [puts a deleted list back](bug-135-one-put-delivers-a-message-twice.md#a-list-that-is-deleted).
+
+## Nodes refuse these commits by default
+
+From version 14, [a cluster's node refuses them](../transactions/libraries-that-repeat-commits-use-a-gateway.md) unless they come through a gateway. A direct caller meets this bug only with `allow_repeatable_commits`, or at `quorate serve`.
+The test of the refusal is `a_node_refuses_exactly_the_commits_that_their_library_may_repeat_and_a_gateway_takes_them`. The tests that are expected to fail stay, for what is left.

@@ -19,3 +19,8 @@ The first once failed by its own fault: it spent all tries of its last read befo
 
 **What is left.** At a node, it takes a time-out below 18 s, and a copy that reaches another node or a restarted one, or an answer that was on its way. No server can see the case through a gateway.
 The test is `known_issue_3094_javas_copy_does_not_apply_at_another_node`, which is expected to fail.
+
+## Nodes refuse these commits by default
+
+From version 14, [a cluster's node refuses them](../transactions/libraries-that-repeat-commits-use-a-gateway.md) unless they come through a gateway. A direct caller meets this bug only with `allow_repeatable_commits`, or at `quorate serve`.
+The test of the refusal is `a_node_refuses_exactly_the_commits_that_their_library_may_repeat_and_a_gateway_takes_them`. The tests that are expected to fail stay, for what is left.

@@ -4,12 +4,17 @@
 
 **How it showed.** By reading: without `x-goog-api-client`, an official client passed for a program that calls the API itself. A read could then begin a transaction whose id the client loses.
 
-**The fix.** Without that header, Python's, Go's and Node's clients are known by their user agents, or by another header of theirs. Python's can still look like ndb, which therefore may not begin a transaction with a query either. It never does.
+**Two fixes that guessed.** The first knew Python's, Go's and Node's clients by their user agents too. The second took any call with `x-goog-request-params` and no gRPC library's agent for one of Google's.
+A proxy that drops all three headers still left nothing to tell by, and our own benchmark had to invent an agent so as not to be taken for a proxy.
 
-**The test** is `a_library_whose_header_is_dropped_still_begins_no_transaction_with_a_query`. It was not tried with a real proxy.
+**The cause** was the default: a caller that said nothing was trusted.
 
-**A second fix.** If a proxy replaces or drops the user agent too, a call still has `x-goog-request-params`, which Google's clients send for routing. A call with that header, whose agent names no gRPC library, now counts as from an unknown client of Google's.
-The same test covers it. Behind such a proxy, Python's `begin_later` is refused even with a lookup.
+**The fix.** A read begins a transaction only for a caller that is known to be safe, or sends `x-quorate-keeps-transaction-ids: true`. The known ones are Python's lookups and our command line. Both guesses are deleted.
+One sign without the header stays, and is no guess about proxies: without TLS, ndb itself sends no name.
 
-**What remains open.** A proxy that drops all three headers leaves nothing to tell by. Refusing `new_transaction` to all would break the programs that call the API themselves.
-The test is `known_issue_3097_a_library_without_any_of_its_headers_loses_no_update`, which is expected to fail.
+Only the port that the client has called checks this. The header is not passed on, so the gateways' wire is unchanged, and a node trusts what a gateway of the last release has let through.
+
+**The test** is `a_caller_that_names_no_library_begins_a_transaction_with_a_read_only_if_it_says_that_it_keeps_the_id`. It fails with the old default.
+
+**The cost.** A program that calls the API itself, and uses `new_transaction`, must add the header or call `BeginTransaction`.
+Behind a proxy that drops `x-goog-api-client` but keeps the user agent, Go's client is no longer recognised, and so is not protected from its own copies of commits. The manual has always asked for both headers.

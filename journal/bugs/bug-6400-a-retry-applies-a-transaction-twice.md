@@ -1,0 +1,36 @@
+# Bug 6400: a retry applies a transaction twice
+
+**How it showed.** An independent review ran Ruby's client through a gateway, and stalled two of three disks for six seconds. One deposit of 1 left a balance of 2, and its program was told of one success.
+
+**The cause.** After `UNAVAILABLE`, Ruby's `transaction` runs its block again in a new transaction. It neither repeats the commit nor rolls back. It names the first run in `previous_transaction`, which we ignored.
+
+**The fix.** A transaction that names a previous one first settles it, by the code of `Rollback` (`retry.rs`, at nodes and at gateways). If that has committed, or cannot be settled in ten seconds, the answer is `UNKNOWN`.
+Another code for Ruby's commits in doubt would have been less work, but a broken connection gives `UNAVAILABLE` whatever we say.
+
+## What the libraries send there
+
+| Library | It names a previous transaction |
+|---|---|
+| Python 2.27, ndb 2.7 | Never |
+| Go 1.29 | At every retry, but only after a `Rollback` has succeeded |
+| Java 2.37 | If the program sets read-write options, and then after a `Rollback` that has succeeded. A program may also give any id |
+| Node 10.1 | Only if the program gives an id, which may be any |
+| Ruby 2.15 | After any `UNAVAILABLE`. A program may also give any id |
+
+Datastore takes the id as a hint, so any id works there, and did here. That shaped the rest.
+
+| The id is of | What happens | Why |
+|---|---|---|
+| A transaction that was aborted | The new one begins, and no log is asked | Its home or gateway remembers. Another node asks the home, except for Go, which has rolled back already |
+| One that is open | It is rolled back | Its commit may still be on its way |
+| One whose commit was answered | Ruby and unexamined libraries get `UNKNOWN`, and the others begin | The answer may have been lost. Only a library that retries unasked makes that harmful |
+| Nothing, another database, a read-only transaction, or one over 25 minutes old | It is ignored | Nothing can be learnt, and it worked before |
+| Another gateway | It is ignored, unless it began in the ten minutes before this gateway did | A library retries at the same address. But a predecessor that has lost its list looks like another gateway |
+
+**An option that lost** was to refuse only if the answer had not been read, as a gateway finds out for commits without an id. It needs a ping for every commit, and nodes cannot do it behind a balancer.
+
+**The cost.** A program in Ruby, PHP or .NET that names a transaction which has succeeded now gets `UNKNOWN`. So does one in any language, once the node or gateway has restarted or ended another 100,000 transactions, until the id is 25 minutes old.
+
+**What is left.** A retry is not protected if it goes to another running gateway, if it comes 25 minutes later, or if a proxy both hides the library and loses the answer.
+
+**The tests** are in `api/retries.rs`, and Ruby's real client has `test_a_block_whose_commit_has_lost_its_answer_applies_once`. All fail if the id is ignored.
