@@ -9,9 +9,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use object_store::PutMode;
-use quorate_entity::{MemoryRows, Rows, is_replicated, shared_version, version_of, without_indexes};
-use quorate_protocol::{Digest, Entry, GroupId, Shard, Slot};
-use quorate_storage::{Reach, Replay, Store, View};
+use quorate_entity::{Rows, is_replicated, shared_version, version_of, without_indexes};
+use quorate_protocol::{Digest, Disk, Entry, GroupId, Shard, Slot};
+use quorate_storage::{Reach, Store, View, log_digest_after};
 use rustc_hash::FxHashMap;
 
 use crate::backup::unless_damaged;
@@ -281,24 +281,6 @@ fn note_tips(tips: &mut FxHashMap<GroupId, (Slot, Digest)>, listings: &[Listing]
     tips.extend(listings.iter().filter_map(|listing| Some((listing.group, listing.tip?))));
 }
 
-/// The entries in pieces of about a block, each with the digest after it, if they lead from the state to the digest `goal`.
-fn runs_to(
-    goal: Digest,
-    mut state: Replay<MemoryRows>,
-    entries: &[Entry],
-) -> Option<Vec<(Vec<Entry>, Digest)>> {
-    let (mut runs, mut first, mut bytes) = (Vec::new(), 0, 0);
-    for (last, entry) in entries.iter().enumerate() {
-        state.advance(entry, u64::MAX).ok()?.continue_value()?;
-        bytes += entry.size() + size_of::<Entry>();
-        if bytes >= BLOCK_BYTES || last + 1 == entries.len() {
-            runs.push((entries[first..=last].to_vec(), state.position().1));
-            (first, bytes) = (last + 1, 0);
-        }
-    }
-    (state.position().1 == goal).then_some(runs)
-}
-
 /// What may be done to bring a group into the backup.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Saving {
@@ -378,17 +360,21 @@ impl Draft<'_> {
     }
 
     /// Brings groups to views that [`Draft::save`] has refused, by entries of which it is not known whether they were chosen. It takes
-    /// them only if they lead from the group, as a restore would build it, to the view's digest. Returns the other views.
+    /// them only if they lead from the backup's hash of the group's log to the view's. That needs no state, so the group's size does not
+    /// matter. Returns the other views.
     pub fn save_found(
         &mut self,
+        store: &Store,
         mut views: Vec<View>,
         found: impl Fn(GroupId, Slot) -> Option<Entry>,
     ) -> Result<Vec<View>> {
         let way_to = |view: &View| {
-            let (first, last) = self.chain.slots_up_to(view).into_inner();
-            let entries: Option<Vec<_>> =
-                (first.0..=last.0).map(|slot| found(view.group(), Slot(slot))).collect();
-            Some((view.group(), (entries.filter(|it| !it.is_empty())?, view.milestone().digest)))
+            let (group, (first, last)) = (view.group(), self.chain.slots_up_to(view).into_inner());
+            let entries: Option<Vec<_>> = (first.0..=last.0).map(|slot| found(group, Slot(slot))).collect();
+            // A state that an operator has chosen, or has given up, need not be the one to which its entries lead.
+            let choice = store.load(group).ok()?.acceptor.choice;
+            let follows_its_log = choice.is_before(self.chain.last_slot(group));
+            Some((group, (entries.filter(|it| follows_its_log && !it.is_empty())?, view.milestone())))
         };
         let ways = BTreeMap::from_iter(views.iter().filter_map(way_to));
         if ways.is_empty() {
@@ -400,17 +386,13 @@ impl Draft<'_> {
         }
         let (backup, shard, end) = (self.chain.backup.clone(), self.chain.shard, self.chain.end);
         let stretch = Stretch::find(&backup, shard, end, Some(LATEST), &|group| ways.contains_key(&group));
-        let new = Vec::from_iter(ways.keys().filter(|group| !self.chain.tips.contains_key(group)));
-        let mut continue_from = |group, state: Replay<MemoryRows>| {
-            let (entries, digest) = &ways[&group];
-            let is_at_tip = self.chain.has(group, state.position());
-            let runs = runs_to(*digest, state, entries).filter(|_| is_at_tip).unwrap_or_default();
-            runs.into_iter().try_for_each(|(entries, digest)| self.add_run(group, entries, digest).map(drop))
-        };
-        for &group in new {
-            continue_from(group, Replay::new(MemoryRows::default(), Default::default()))?;
+        let logs = unless_damaged(stretch.and_then(|it| it.log_digests(&backup)))?.unwrap_or_default();
+        for (group, (entries, goal)) in ways {
+            let (tip, log_digest) = logs.get(&group).copied().unwrap_or_default();
+            if self.chain.has(group, tip) && log_digest_after(log_digest, &entries) == goal.log_digest {
+                self.add_run(group, entries, goal.digest)?;
+            }
         }
-        unless_damaged(stretch.and_then(|it| it.without_large_groups().replay(&backup, &mut continue_from)))?;
         views.retain(|view| !self.chain.has(view.group(), (view.head().applied, view.milestone().digest)));
         Ok(views)
     }

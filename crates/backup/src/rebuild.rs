@@ -128,11 +128,6 @@ impl Rebuild {
         Ok(())
     }
 
-    /// All that the group's next entry needs.
-    pub fn into_state(self) -> Option<Replay<MemoryRows>> {
-        self.state
-    }
-
     /// The group, unless nobody had written it by that time.
     pub fn finish(self) -> Result<Option<Restored>, Flaw> {
         let unusable = |what: &str| Flaw::Wrong(format!("has group {}, but {what}", self.group));

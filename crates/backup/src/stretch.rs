@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use futures_util::future::try_join_all;
-use quorate_entity::MemoryRows;
-use quorate_protocol::{GroupId, Shard};
-use quorate_storage::Replay;
+use futures_util::{StreamExt, stream};
+use quorate_protocol::{Digest, GroupId, Shard, Slot};
+use quorate_storage::log_digest_after;
 use rustc_hash::FxHashSet;
 
 use crate::backup::unless_damaged;
@@ -16,8 +16,6 @@ use crate::rebuild::{Flaw, Rebuild, Span};
 use crate::{Backup, Error, MAX_SKEW_MICROS, Restored, Result, Survey, show_time};
 
 const BLOCKS_AT_ONCE: usize = 64;
-/// A node that serves builds no larger group in its memory. These are about 32 MB.
-const MAX_REPLAYED_BLOCKS: usize = 256;
 /// The times that cut nothing off.
 pub const LATEST: [u64; 2] = [u64::MAX; 2];
 
@@ -32,6 +30,8 @@ pub struct Stretch {
     pub survey: Survey,
 }
 
+/// The last slot that the backup has of a group, and the digest after it.
+type Tip = (Slot, Digest);
 /// Where a piece is: its increment's place in the stretch, its block, and its place in that.
 type Place = (usize, u32, usize);
 /// A group's pieces. `None` stands for those of a spare block that is damaged.
@@ -190,30 +190,41 @@ impl Stretch {
         })
     }
 
-    /// Hands each group's state to `take`.
-    pub fn replay(
-        &self,
-        backup: &Backup,
-        take: &mut dyn FnMut(GroupId, Replay<MemoryRows>) -> Result<()>,
-    ) -> Result<()> {
-        self.read_pieces(backup, &mut |complete| {
-            complete.into_iter().try_for_each(|(group, pieces)| {
-                self.rebuild_one(backup, group, pieces)?.into_state().map_or(Ok(()), |it| take(group, it))
-            })
-        })
-    }
-
-    /// It judges a group's size by the ends of blocks that its pieces cross.
-    pub fn without_large_groups(mut self) -> Stretch {
-        let mut blocks = BTreeMap::<GroupId, usize>::new();
-        for run in self.increments.iter().flat_map(|it| it.index.listings.chunk_by(|a, b| a.group == b.group))
-        {
-            *blocks.entry(run[0].group).or_default() += run.len() - 1;
+    /// Each group's tip, with the hash of its log up to there. It executes nothing, and holds only a few blocks at a time.
+    pub fn log_digests(&self, backup: &Backup) -> Result<BTreeMap<GroupId, (Tip, u64)>> {
+        // A listing without a tip stands only for the rows of an image.
+        let blocks = self.increments.iter().flat_map(|increment| {
+            let blocks = increment.index.listings.chunk_by(|a, b| a.block == b.block);
+            blocks.filter(|all| all.iter().any(|it| it.tip.is_some())).map(move |all| (increment, all))
+        });
+        let fetch = async |(increment, listings): (&Increment, &[Listing])| {
+            let block = listings[0].block;
+            let bytes = backup.bucket.get_ranges(&increment.name, &[increment.range_of(block)]).await?;
+            let mut pieces = increment.decode(backup, block, &bytes[0])?;
+            pieces.retain(|(group, _)| listings.iter().any(|it| it.group == *group));
+            Ok::<_, Error>(pieces)
+        };
+        let (mut blocks, mut logs) =
+            (stream::iter(blocks).map(fetch).buffered(BLOCKS_AT_ONCE), BTreeMap::new());
+        while let Some(pieces) = block_on(blocks.next()).transpose()? {
+            for (group, piece) in pieces {
+                let log = match piece {
+                    Piece::ImageStart | Piece::ImageRows(_) => continue,
+                    Piece::ImageEnd { milestone: it, .. } => {
+                        Some(((it.head.applied, it.digest), it.log_digest))
+                    }
+                    Piece::Run { first, entries, digest } => {
+                        // After a break, a log can begin again.
+                        let before = logs.remove(&group).filter(|_| first != Slot(1));
+                        let ((slot, _), hash): (Tip, u64) = before.unwrap_or_default();
+                        let tip = (Slot(slot.0 + entries.len() as u64), digest);
+                        (slot.next() == first).then(|| (tip, log_digest_after(hash, &entries)))
+                    }
+                };
+                logs.extend(log.map(|log| (group, log)));
+            }
         }
-        for increment in &mut self.increments {
-            increment.index.listings.retain(|it| blocks[&it.group] <= MAX_REPLAYED_BLOCKS);
-        }
-        self
+        Ok(logs)
     }
 
     /// Reads the blocks in the order of their least groups, so that it holds about one block of each increment at a time.

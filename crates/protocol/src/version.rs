@@ -32,8 +32,6 @@ pub enum Feature {
     VersionOffset,
     /// The map holds no key and no credentials of the backup.
     SecretsInFiles,
-    /// Nodes hear how far the backup has come, and keep their logs for it.
-    BackupHoldsTheLog,
     /// The cursor of an unfinished batch records the rest of its request.
     LongerCursors,
     /// A refusal keeps its type on the way to a gateway or another node.

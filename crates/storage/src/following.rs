@@ -1,4 +1,4 @@
-//! What a backup needs in order to follow a store: which groups have moved, and time to read their entries.
+//! What a backup needs in order to follow a store: which groups have moved, and a log that keeps their entries.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -8,6 +8,7 @@ use quorate_protocol::{GroupId, Shard};
 use rustc_hash::FxHashSet;
 
 use crate::Store;
+use crate::maintenance::KEPT_IF_NEEDED_FOR;
 use crate::memory::Memory;
 
 impl Store {
@@ -27,12 +28,26 @@ impl Store {
         self.memory_of_shard(shard).moved.remove(&shard);
     }
 
-    /// Has the vote log keep its entries for this long, even if it then takes more room than is its share.
-    pub fn keep_log_for(&self, age: Duration) {
-        self.parts.least_log_age_s.store(age.as_secs(), Relaxed);
+    /// The position in the vote log up to which all has been written so far.
+    pub fn log_position(&self) -> u64 {
+        self.parts.log.synced()
     }
 
-    /// The same for [`Store::retrace`]. The longer of the two counts.
+    /// Has the vote log keep what it has from this [position](Store::log_position) on, or with `None` keep nothing for a backup.
+    /// The backup then counts as a peer that is away, so the log gives way only if the disk is short of room, or after a week.
+    pub fn keep_log_for_backup(&self, from: Option<u64>) {
+        let from = from.map(|from| from.max(self.parts.log.segments.start()));
+        *self.parts.backup_needs_log_from.lock() = from;
+    }
+
+    /// Whether the log still keeps all that it had when [`Store::keep_log_for_backup`] was last called.
+    pub fn keeps_log_for_backup(&self) -> bool {
+        let Some(from) = *self.parts.backup_needs_log_from.lock() else { return false };
+        let segments = self.parts.log.segments.reaching(from);
+        segments.first().is_none_or(|first| first.start <= from && first.age() < KEPT_IF_NEEDED_FOR)
+    }
+
+    /// Has the vote log keep its entries for this long, for [`Store::retrace`], even if it then takes more room than is its share.
     pub fn keep_log_to_retrace(&self, age: Duration) {
         self.parts.retraced_log_age_s.store(age.as_secs(), Relaxed);
     }

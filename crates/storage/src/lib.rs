@@ -52,7 +52,7 @@ pub use folder::{
 };
 pub use group::view::{Checksum, View};
 pub use limits::Options;
-pub use past::{Milestone, Replay};
+pub use past::{Milestone, Replay, log_digest_after};
 pub use restore::{IDENTITY, RESTORED, RUN, Restored, restore};
 pub use store::Store;
 pub use transfer::{Founded, rewrite_page, validate_page};

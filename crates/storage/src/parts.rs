@@ -69,9 +69,9 @@ pub struct Parts {
     /// The groups whose marks of damage have been taken back since the last durable checkpoint, and which a crash would
     /// bring back. Each comes with the number of cuts that there had been by then.
     pub mended: Mutex<BTreeMap<GroupId, u64>>,
-    /// The age up to which the log is kept for a backup, in seconds.
-    pub least_log_age_s: AtomicU64,
-    /// The same for the checks of open transactions.
+    /// The position from which on the log has entries that a running backup may lack.
+    pub backup_needs_log_from: Mutex<Option<u64>>,
+    /// The age up to which the log is kept for the checks of open transactions, in seconds.
     pub retraced_log_age_s: AtomicU64,
     pub moments: Mutex<Moments>,
     pub bases: Mutex<crate::bases::Bases>,
@@ -110,7 +110,7 @@ impl Parts {
             retired: Mutex::default(),
             forgotten: Mutex::default(),
             mended: Mutex::default(),
-            least_log_age_s: AtomicU64::default(),
+            backup_needs_log_from: Mutex::default(),
             retraced_log_age_s: AtomicU64::default(),
             bases: Mutex::default(),
             moments: Mutex::new(Moments::new(Duration::ZERO)),

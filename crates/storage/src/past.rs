@@ -34,6 +34,11 @@ impl View {
     }
 }
 
+/// The [`Milestone::log_digest`] after these entries, if it was `before` before them.
+pub fn log_digest_after(before: u64, entries: &[Entry]) -> u64 {
+    entries.iter().fold(before, crate::engine::layout::chain_entry)
+}
+
 impl Store {
     /// The first entries that lead from the state with this slot and digest towards the view's, about `most_bytes` of
     /// them, and the digest after those. It is `None` if the log lacks the first, or if the view does not descend from that state.

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use quorate_backup::{Chain, Point, Saving, Tally, TallyFile};
-use quorate_protocol::{Entry, Shard};
+use quorate_protocol::{Batch, Choice, Disk, Entry, GroupId, Record, Shard, Slot};
 use quorate_storage::Reach;
 
 use crate::world::World;
@@ -373,7 +373,7 @@ fn entries_from_other_logs_are_saved_only_if_they_lead_to_the_confirmed_state() 
         let first = world.complete();
         world.write(60);
         for group in [0, 1].into_iter().flat_map(|shard| world.groups(Shard(shard))) {
-            let entries = world.store.logged(group, quorate_protocol::Slot(u64::MAX)).unwrap();
+            let entries = world.store.logged(group, Slot(u64::MAX)).unwrap();
             logged.extend(entries.map(|(slot, entry)| ((group, slot), entry)));
         }
         world.move_to_a_replica_without_the_log();
@@ -388,10 +388,13 @@ fn entries_from_other_logs_are_saved_only_if_they_lead_to_the_confirmed_state() 
                 place if place == wrong => Some(Entry::default()),
                 place => logged.get(&place).filter(|_| place != absent).cloned(),
             };
-            let left = draft.save_found(views, flawed).unwrap();
+            let left = draft.save_found(&world.store, views, flawed).unwrap();
             assert_eq!(Vec::from_iter(left.iter().map(|it| it.group())), [wrong.0, absent.0]);
             assert!(
-                draft.save_found(left, |group, slot| logged.get(&(group, slot)).cloned()).unwrap().is_empty()
+                draft
+                    .save_found(&world.store, left, |group, slot| logged.get(&(group, slot)).cloned())
+                    .unwrap()
+                    .is_empty()
             );
             draft.finish(true, 0).unwrap();
         }
@@ -401,25 +404,55 @@ fn entries_from_other_logs_are_saved_only_if_they_lead_to_the_confirmed_state() 
     }
 }
 
+/// A backup that lacks the last entry of a group of so many blocks, a replica without its log, and that group with its entries.
+fn lacking_an_entry(blocks: i64) -> (World, GroupId, BTreeMap<Slot, Entry>) {
+    let mut world = World::new(7, None);
+    world.write(30);
+    world.complete();
+    (1..=blocks).for_each(|message| _ = world.write_large(message));
+    world.complete();
+    let group = world.write_large(1);
+    let logged = BTreeMap::from_iter(world.store.logged(group, Slot(u64::MAX)).unwrap());
+    world.move_to_a_replica_without_the_log();
+    (world, group, logged)
+}
+
+fn is_saved_from(world: &World, group: GroupId, logged: &BTreeMap<Slot, Entry>) -> bool {
+    let mut chain = Chain::load(world.backup.clone(), group.shard(2), 0).unwrap();
+    let (mut draft, view) =
+        (chain.draft(0, world.now).unwrap(), world.store.view(group, Reach::Disk).unwrap());
+    assert!(!draft.save(&world.store, &view, Saving::ENTRIES).unwrap());
+    let left = draft.save_found(&world.store, vec![view], |_, slot| logged.get(&slot).cloned()).unwrap();
+    draft.finish(false, 0).unwrap();
+    left.is_empty()
+}
+
+/// Bug 5344.
 #[test]
-#[should_panic(expected = "known issue 5344:")]
-fn known_issue_5344_entries_from_other_logs_are_saved_for_a_large_group_too() {
-    let is_saved = |blocks| {
-        let mut world = World::new(7, None);
-        world.write(30);
+fn entries_from_other_logs_are_saved_for_a_large_group_too() {
+    for blocks in [2, 280] {
+        let (mut world, group, logged) = lacking_an_entry(blocks);
+        let gaps =
+            |world: &World| Point::choose(&world.backup, None, None).unwrap().gaps(&world.backup).unwrap();
+        let before = gaps(&world);
+        assert!(is_saved_from(&world, group, &logged));
+        world.forget_chains();
         world.complete();
-        (1..=blocks).for_each(|message| _ = world.write_large(message));
-        world.complete();
-        let group = world.write_large(1);
-        let logged =
-            BTreeMap::from_iter(world.store.logged(group, quorate_protocol::Slot(u64::MAX)).unwrap());
-        world.move_to_a_replica_without_the_log();
-        let mut chain = Chain::load(world.backup.clone(), group.shard(2), 0).unwrap();
-        let (mut draft, view) =
-            (chain.draft(0, world.now).unwrap(), world.store.view(group, Reach::Disk).unwrap());
-        assert!(!draft.save(&world.store, &view, Saving::ENTRIES).unwrap());
-        draft.save_found(vec![view], |_, slot| logged.get(&slot).cloned()).unwrap().is_empty()
-    };
-    assert!(is_saved(2));
-    assert!(is_saved(280), "known issue 5344: the backup gets a gap");
+        assert_eq!(gaps(&world), before);
+        world.verify().unwrap();
+    }
+}
+
+/// A group that is given up keeps the hash of its log, and loses its rows.
+#[test]
+fn entries_from_other_logs_are_not_saved_for_a_state_that_an_operator_has_chosen() {
+    let (world, group, logged) = lacking_an_entry(2);
+    let (mut state, now) = (
+        world.store.load(group).unwrap().acceptor,
+        world.store.view(group, Reach::Disk).unwrap().milestone(),
+    );
+    state.choice = Choice::of(now.head.applied, now.digest);
+    let records = vec![Record::AcceptorState(group, state)];
+    world.store.append(Default::default(), Batch { records, stamp: Default::default() });
+    assert!(!is_saved_from(&world, group, &logged));
 }

@@ -219,7 +219,12 @@ impl World {
     pub fn move_to_a_replica_without_the_log(&mut self) {
         let other = new_store();
         for group in (0..SHARDS).flat_map(|shard| self.groups(Shard(shard))) {
-            other.install(group, &self.store.export(group, None).unwrap().unwrap()).unwrap();
+            let mut next = Some(None);
+            while let Some(from) = next {
+                let page = self.store.export(group, from.as_ref()).unwrap().unwrap();
+                other.install(group, &page).unwrap();
+                next = page.next.map(Some);
+            }
         }
         self.store = other;
     }

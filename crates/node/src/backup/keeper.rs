@@ -8,9 +8,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quorate_backup::{Appended, Settings, Tally, TallyFile};
-use quorate_cluster::ClusterMap;
 use quorate_protocol::Shard;
-use quorate_storage::Store;
 use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -26,12 +24,10 @@ const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// The age of the latest tally at which the first region takes over. Each later region waits one more look.
 const TAKE_OVER_AFTER: Duration = Duration::from_secs(5);
 /// A dead or paused node fails a call at once, so this is only for one whose disk hangs.
-const ROUND_TIMEOUT: Duration = Duration::from_secs(600);
+pub const ROUND_TIMEOUT: Duration = Duration::from_secs(600);
 const RETRY_AFTER: Duration = Duration::from_secs(3);
 /// A region that does not answer, or a node that has given the shard up, may have the entries that the others lack.
 const AWAIT_ENTRIES_FOR: Duration = Duration::from_secs(30);
-/// Every replica keeps its entries for this long, so that another can take over without a gap.
-const KEEP_LOG_FOR: Duration = Duration::from_secs(300);
 const WARN_AT_LAG: Duration = Duration::from_secs(60);
 
 /// The tasks of a keeper, which end when it is dropped, and what they have heard.
@@ -45,19 +41,12 @@ struct Keeping {
     _tasks: JoinSet<()>,
 }
 
-/// Has the store keep its entries for the backup, if the map has one.
-pub fn keep_log(store: &Store, map: &ClusterMap) {
-    let is_wanted = map.sections.contains_key(Settings::SECTION);
-    store.keep_log_for(if is_wanted { KEEP_LOG_FOR } else { Duration::ZERO });
-}
-
 impl Backups {
     pub(super) async fn keep(self: Arc<Self>) {
         let (mut keeping, mut warned) = (None, Instant::now());
         loop {
             sleep(LOOK_EVERY).await;
             let map = self.node.map();
-            keep_log(self.node.store(), &map);
             self.forget_idle_shards();
             let rank = map.holders(Shard(0)).iter().position(|&holder| holder == self.node.id());
             let trouble = match Settings::find(&map.sections).transpose().zip(rank) {
@@ -263,5 +252,12 @@ mod tests {
         for reasons in [&["trimmed"; 2][..], &["trimmed", "trimmed", "cannot be read"]] {
             assert!(!is_due(reasons, 10) && is_due(reasons, 40));
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue 5344:")]
+    fn known_issue_5344_entries_on_a_silent_node_are_awaited() {
+        let reasons = ["trimmed", "not all logs could be searched"].map(text);
+        assert!(!is_gap_due(&reasons, 3, Duration::from_secs(40)), "known issue 5344: the backup gets a gap");
     }
 }

@@ -8,6 +8,7 @@ mod keeper;
 mod moves;
 mod owner;
 mod parting;
+mod retention;
 mod round;
 mod search;
 mod tallies;
@@ -17,12 +18,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 pub(crate) use founding::restore_shards;
-pub(crate) use keeper::keep_log;
 pub(crate) use moves::BeforeMoves;
 use parking_lot::Mutex;
 pub(crate) use parting::Partings;
 use quorate_backup::{Backup, Location, MAX_SKEW_MICROS, Origin, Settings, Tally, TallyFile, show_time};
 use quorate_protocol::Shard;
+pub(crate) use retention::keep_log;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, watch};
@@ -118,7 +119,7 @@ pub struct Backups {
     trouble: Mutex<Option<String>>,
     /// From when to when this node has seen a shard's rounds leave out groups. A store that often fails must not reset that.
     lacking: Mutex<FxHashMap<Shard, std::ops::Range<Instant>>>,
-    recent_tally: tokio::sync::Mutex<Option<(Instant, Answer<Tally>)>>,
+    recent_tally: tokio::sync::Mutex<Option<(Instant, u64, Answer<Tally>)>>,
     recent_census: tokio::sync::Mutex<Option<(Instant, Arc<quorate_cluster::Census>)>>,
 }
 
@@ -153,6 +154,7 @@ impl Backups {
         node.handle(Service::LogSearch, move |question, _| this.clone().answer_search(question));
         node.control().spawn(backups.clone().probe_store());
         node.control().spawn(backups.clone().keep());
+        node.control().spawn(backups.clone().retain_log());
         node.control().spawn(founding::forget_secrets(node.clone()));
         _ = node.membership().partings.backups.set(Arc::downgrade(&backups));
         backups

@@ -16,14 +16,13 @@ use quorate_storage::{Reach, View};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
+use super::keeper::ROUND_TIMEOUT;
 use super::round::{GROUP_TIMEOUT, GROUPS_AT_ONCE, confirmed_view, differing_groups};
 use super::{Answer, Backups};
 use crate::{Node, Service};
 
-/// A backup that does not get on must not keep the disk full.
-const MAX_PARTING: Duration = Duration::from_secs(600);
 /// A healthy backup has passed the move by then, from the other regions' logs. That spares two nodes the loading of the chain.
 const AWAIT_ROUNDS_FOR: Duration = Duration::from_secs(15);
 const LOOK_EVERY: Duration = Duration::from_secs(2);
@@ -60,7 +59,7 @@ impl Partings {
         if begun.get(&shard).is_none_or(|it| it.successor != successor)
             && let Some(backups) = self.backups.get().and_then(Weak::upgrade)
         {
-            let task = tokio::spawn(async move { _ = timeout(MAX_PARTING, backups.part_with(shard)).await });
+            let task = tokio::spawn(async move { backups.part_with(shard).await });
             begun.insert(shard, Parting { successor, task });
         }
     }
@@ -114,6 +113,8 @@ impl Backups {
                 Ok(tally) if tally.saved_until() > left => return,
                 Ok(tally) if tally.trouble.is_none() && began.elapsed() < AWAIT_ROUNDS_FOR => {}
                 Ok(_) if self.save_leftover(&settings, shard).await == Ok(true) => return,
+                // A backup that does not get on must not keep the disk full. The copy is of no use to it without the log.
+                _ if !self.node.store().keeps_log_for_backup() => return,
                 _ => {}
             }
             sleep(LOOK_EVERY).await;
@@ -129,7 +130,7 @@ impl Backups {
         let mut is_certain = map.members().all(|it| map.is_retired(it.id) || census.has_answered(it.id));
         // One's entries may only continue another's.
         for node in former.repeat(former.len()) {
-            is_certain &= Question::Save(shard).ask(&self.node, node, MAX_PARTING).await == [true];
+            is_certain &= Question::Save(shard).ask(&self.node, node, ROUND_TIMEOUT).await == [true];
         }
         is_certain
     }
@@ -145,14 +146,16 @@ impl Backups {
         recent.insert((Instant::now(), census)).1.clone()
     }
 
-    /// All of a node's partings share one reading.
-    async fn recent_tally(&self, settings: &Settings) -> Answer<Tally> {
+    /// All of a node's partings share one reading, and so does the retention of its log.
+    pub(super) async fn recent_tally(&self, settings: &Settings) -> Answer<Tally> {
         let mut recent = self.recent_tally.lock().await;
-        if let Some((_, tally)) = recent.as_ref().filter(|(read, _)| read.elapsed() < LOOK_EVERY) {
+        if let Some((read, id, tally)) = &*recent
+            && (read.elapsed() < LOOK_EVERY && *id == settings.id)
+        {
             return tally.clone();
         }
         let tally = self.read_tally(settings, TallyFile::Latest).await;
-        recent.insert((Instant::now(), tally)).1.clone()
+        recent.insert((Instant::now(), settings.id, tally)).2.clone()
     }
 
     /// Returns whether the backup now has every slot that this node has.

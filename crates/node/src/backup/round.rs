@@ -377,7 +377,7 @@ impl Round<'_> {
             let wanted = views.iter().map(|view| (view.group(), chain.slots_up_to(view)));
             let wanted = wanted.filter(|(_, slots)| !slots.is_empty()).collect();
             let found = node.control().block_on(search_logs(node, chain, wanted));
-            views = self.draft.save_found(views, |group, slot| found.entry(group, slot))?;
+            views = self.draft.save_found(node.store(), views, |group, slot| found.entry(group, slot))?;
             is_partial = found.is_partial;
         }
         let Some(first) = views.first() else { return Ok(()) };

@@ -19,8 +19,6 @@ use super::Backups;
 use crate::{Node, Service};
 
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(15);
-/// Logs are not kept for a backup that is further behind, and each shard would have them read in vain.
-const MAX_AGE: Duration = Duration::from_secs(15 * 60);
 /// A search holds no more entries than this.
 const MAX_BYTES: usize = 128 << 20;
 
@@ -60,7 +58,7 @@ pub async fn search_logs(
     wanted: BTreeMap<GroupId, RangeInclusive<Slot>>,
 ) -> Found {
     let age = Duration::from_micros(node.stamp().saturating_sub(chain.time()) + MAX_SKEW_MICROS);
-    if wanted.is_empty() || age > MAX_AGE {
+    if wanted.is_empty() {
         return Found::default();
     }
     let (found, map, deadline) = (Mutex::new(Found::default()), node.map(), Instant::now() + SEARCH_TIMEOUT);

@@ -46,6 +46,11 @@ impl Choice {
         Choice { slot, digest: u64::from_be_bytes(digest.0) }
     }
 
+    /// Whether it is no choice, or that of a state before this slot's.
+    pub fn is_before(self, slot: Slot) -> bool {
+        self == Choice::default() || self.slot < slot
+    }
+
     /// What to say of a copy that may go back to any choice up to that slot.
     pub(crate) fn unknown(slot: Slot) -> Choice {
         Choice { slot, digest: 0 }

@@ -3,6 +3,7 @@
 mod dates;
 mod faults;
 mod moves;
+mod outages;
 mod procedures;
 mod secrets;
 mod store;

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use deleter::PacedDeleter;
 use parking_lot::{Condvar, Mutex};
+pub use segments::KEPT_IF_NEEDED_FOR;
 use space::Space;
 
 use crate::damage::scrubber;

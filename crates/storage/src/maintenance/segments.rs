@@ -16,8 +16,8 @@ use crate::vote_log::frame::BLOCK;
 
 /// How long entries are kept while every peer is up to date.
 const KEPT_FOR: Duration = Duration::from_secs(60 * 60);
-/// How long they are kept for a peer that is not. The log holds what clients have deleted, so it must end at some time.
-const KEPT_IF_NEEDED_FOR: Duration = Duration::from_secs(7 * 24 * 60 * 60);
+/// How long they are kept for a peer or a backup that is not. The log holds what clients have deleted, so it must end at some time.
+pub const KEPT_IF_NEEDED_FOR: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 /// After a start, the protocol has this long to say that what an earlier run has kept is still needed.
 const UNDECIDED_FOR: Duration = Duration::from_secs(60);
 /// A day's log is deleted this much in a round, since votes' syncs wait while the disk frees it.
@@ -39,15 +39,20 @@ impl Maintenance {
     }
 
     /// The space that the log may take whatever its age and the size of the data, because a peer is going to ask for it.
-    fn bytes_for_peers(&self) -> Result<u64> {
+    fn bytes_for_peers(&self) -> u64 {
         let Maintenance { parts, opened, .. } = self;
         let wanted = parts.partitions.iter().map(|partition| match *partition.is_log_needed.lock() {
             Some(true) => u64::MAX,
             None if opened.elapsed() < UNDECIDED_FOR => self.first_log_bytes + parts.limits.replayed_bytes,
             _ => 0,
         });
-        let wanted = wanted.fold(0, u64::max);
-        if wanted == 0 || parts.engine.folder.is_nowhere() {
+        wanted.fold(0, u64::max)
+    }
+
+    /// The most that the log may take for those who are behind, be they peers or the backup.
+    fn room_for_log(&self) -> Result<u64> {
+        let parts = &self.parts;
+        if parts.engine.folder.is_nowhere() {
             return Ok(0);
         }
         let disk = rustix::fs::statvfs(parts.engine.folder.state()).map_err(io::Error::from)?;
@@ -55,7 +60,7 @@ impl Maintenance {
         // Each segment is an open file.
         let files = rustix::process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 8;
         let room = space::room_for_log(parts.log.segments.bytes(), used, free);
-        Ok(wanted.min(room).min(files.saturating_mul(MAX_SEGMENT_BYTES)))
+        Ok(room.min(files.saturating_mul(MAX_SEGMENT_BYTES)))
     }
 
     /// Takes the oldest segment out of the log if the log takes more than `most_bytes`, or the segment is too old.
@@ -69,12 +74,13 @@ impl Maintenance {
         // peers need entries that are old by then, for groups whose damage may not have been found yet.
         let is_sound = || mark::count(&self.parts) == 0 && self.parts.mended.lock().is_empty();
         let may_expire = || self.opened.elapsed() > most_age && is_sound();
-        let for_peers = self.bytes_for_peers()?;
-        let least_age_s =
-            self.parts.least_log_age_s.load(SeqCst).max(self.parts.retraced_log_age_s.load(SeqCst));
+        let (for_peers, room) = (self.bytes_for_peers(), self.room_for_log()?);
+        let for_backup = self.parts.backup_needs_log_from.lock().unwrap_or(u64::MAX);
+        let least_age_s = self.parts.retraced_log_age_s.load(SeqCst);
         let for_reads = self.parts.moments.lock().log_needed_from();
         Ok(self.parts.log.segments.take_oldest(spared, |oldest, total_bytes| {
-            if total_bytes < for_peers && oldest.age() < KEPT_IF_NEEDED_FOR {
+            let is_awaited = total_bytes < for_peers || oldest.end > for_backup;
+            if is_awaited && total_bytes < room && oldest.age() < KEPT_IF_NEEDED_FOR {
                 return false;
             }
             // If the log has filled only just now, the segments that must be spared have not been looked for.

@@ -106,3 +106,41 @@ fn the_log_is_kept_while_a_peer_needs_it_and_through_a_restart() {
         found(&needed, &entries[0]) == 0
     });
 }
+
+/// Bug 6004.
+#[test]
+fn the_log_is_kept_from_where_the_backup_needs_it() {
+    let open = |dir| Fixture::open_with(dir, &CRAMPED);
+    let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let folder = dirs[0].path().join("state");
+    let [needed, other] = dirs.map(open);
+    let mut seqs = 1..;
+    let mut write = |disk: &Fixture| {
+        disk.apply(2, delivery(2, 1, 50_000));
+        disk.write(seqs.next().unwrap(), Vec::new());
+    };
+    needed.store.keep_log_for_backup(Some(0));
+    let entries = [&needed, &other].map(|disk| fill(disk, 10));
+    eventually("the log that nobody needs has been trimmed long ago", || {
+        (0..10).for_each(|_| [&needed, &other].into_iter().for_each(&mut write));
+        found(&other, &entries[1]) == 0 && other.store.load(group(2)).unwrap().head.applied > Slot(100)
+    });
+    assert!(found(&needed, &entries[0]) == 10 && needed.store.keeps_log_for_backup());
+
+    needed.store.keep_log_for_backup(Some(needed.store.log_position()));
+    eventually("what the backup has is trimmed", || {
+        write(&needed);
+        found(&needed, &entries[0]) == 0
+    });
+    assert!(needed.store.keeps_log_for_backup());
+
+    // The log holds what clients have deleted, so it does not wait for ever.
+    eventually("the log gives the backup up after a week", || {
+        write(&needed);
+        let long_ago = std::time::SystemTime::now() - std::time::Duration::from_secs(8 * 24 * 3600);
+        for file in fs::read_dir(&folder).unwrap().flatten() {
+            _ = fs::File::open(file.path()).and_then(|it| it.set_modified(long_ago));
+        }
+        !needed.store.keeps_log_for_backup()
+    });
+}
