@@ -60,7 +60,7 @@ func parseFlags() options {
 	flag.BoolVar(&o.secure, "secure", false, "run the demo with TLS and tokens, and revoke tokens during the run")
 	flag.BoolVar(&o.direct, "direct", false, "start no gateways, and send every call straight to a node")
 	flag.BoolVar(&o.backup, "backup", true, "back the demo up throughout, and judge two clusters that are restored from that")
-	flag.StringVar(&o.backupTo, "backup-to", "", "the backup's `URL`, where there must be none yet (default: a folder of the run)")
+	flag.StringVar(&o.backupTo, "backup-to", "", "the backup's `URL`, where there must be none yet. The nodes inherit the AWS_ variables for it (default: a folder of the run)")
 	flag.BoolVar(&o.provisional, "provisional-reads", false, "the gateways read provisionally: start the demo so, or say so of those that --gateways names")
 	flag.BoolVar(&o.banks, "banks", true, "add transactions over several groups, as 15% more actions")
 	flag.BoolVar(&o.onlyBanks, "only-banks", false, "leave out the actions on single groups")

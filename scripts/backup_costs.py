@@ -39,7 +39,7 @@ def measure(setup: str, flags: list[str], has_faults: bool, home: str, to: str |
     Path(key[1]).write_text(os.urandom(32).hex())
     is_backed_up, history = setup in ("backup", "restore"), 0 if setup == "bare" else 3600
     at = ["--dir", demo, "--via", "eu-east"]
-    with running("demo", "--dir", demo, "--port", "0", "--gateways", "--set", f"history_s={history}"):
+    with running("demo", "--dir", demo, "--port", "0", "--gateways", "--set", f"history_s={history}", *key):
         mail = ["bench", "mail", "--dir", demo, "--seed", str(int(time.time())), *flags]
         subprocess.run([QUORATE, *mail, "--stage", "preload"], capture_output=True, check=True)
         if is_backed_up:

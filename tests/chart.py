@@ -95,6 +95,15 @@ def main():
     for _, client in PORTS.values():
         until("the readiness probe", f"http://127.0.0.1:{client}/readyz")
 
+    spec = render("us-east", "StatefulSet", "serviceAccountName=backup", "env[0].name=AWS_REGION", "env[0].value=eu")
+    assert spec["serviceAccountName"] == "backup" and {"name": "AWS_REGION", "value": "eu"} in spec["containers"][0]["env"]
+    # The pods are running when their secrets get the backup's key.
+    for region in REGIONS:
+        Path(region, "backup.key").write_text("a key that is long enough")
+    admin = ["--endpoint", f"{HOSTS['us-east']}:8081", "--ca", "app/ca.pem", "--token", Path("app/token").read_text().strip()]
+    run("quorate", "backup", "start", "--to", f"file://{Path.cwd()}/backup", "--key-file", "us-east/backup.key", *admin)
+    run("quorate", "backup", "stop", *admin)
+
     for dark in nodes[3:]:
         dark.kill()
     # The first pod has the default values, and is deleted in order. The second has a durable counter.

@@ -4,7 +4,7 @@ image: ""
 region: ""
 # Drain a node before you lower this.
 nodes: 1
-# Holds each node's NAME.toml, NAME.pem and NAME.key, ca.pem, and any index.yaml. The default is the region's name.
+# Holds each node's NAME.toml, NAME.pem and NAME.key, ca.pem, and any index.yaml, backup.key and backup.env. The default is the region's name.
 secret: ""
 # The headless service, which gives each pod the name POD.SERVICE.NAMESPACE.svc. The default is the region's name.
 service: ""
@@ -12,6 +12,10 @@ service: ""
 ports: { client: 8081, peer: 9081 }
 # Further lines for the top of each node's file, such as `cache_mib = 8192`.
 settings: ""
+# The pods' service account, by which a cloud can give them a role for the backup's store.
+serviceAccountName: ""
+# Further variables for the nodes, in the form of a container's `env`, such as `[{ name: AWS_REGION, value: us-east-1 }]`.
+env: []
 
 data: { size: 100Gi, storageClass: null }
 # With `durable`, this volume holds the freshness counter, so that a pod returns from a crash of its machine beside dark regions.

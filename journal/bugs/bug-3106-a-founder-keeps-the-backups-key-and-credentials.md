@@ -6,8 +6,6 @@
 
 **The cause.** Nothing removed them.
 
-**The fix.** A founder takes them out of the file once all founders have restored their shards, since those on one machine may share it. Deleting the file would break a repeated `cluster create`, and needs the right to change `/etc/quorate`. The unit for systemd lets the node write that one file. A node that cannot write it warns. The copy on the machine that ran `cluster init` is the operator's, like the key.
+**The fix.** At first a founder took them out of the file once all founders had restored their shards, which needed the right to write it. Now the file never has them, and [each founder has its own](../storage/the-backups-secrets.md).
 
-**The test.** `founders_restore_a_cluster_and_then_keep_none_of_the_backups_secrets`.
-
-**The cost.** A second restore needs a new `cluster init`.
+**The test.** `founders_restore_a_cluster_with_secrets_of_their_own`.

@@ -5,7 +5,7 @@ use serde::de::DeserializeOwned;
 
 use crate::bucket::Bucket;
 use crate::seal::{self, Seal};
-use crate::{Appended, Error, Label, Location, Result, Tally};
+use crate::{Appended, Error, Label, Location, Patience, Result, Tally};
 
 const LABEL: &str = "label";
 /// The folder of the tallies of `quorate backup wait`.
@@ -42,6 +42,13 @@ pub struct Backup {
 
 fn key_check(id: u64, key: Option<&[u8; 32]>) -> Option<[u8; 32]> {
     key.map(|key| blake3::keyed_hash(key, &id.to_le_bytes()).into())
+}
+
+impl Label {
+    /// Whether a location has the key of this backup, or none if the backup needs none.
+    pub fn is_opened_by(&self, location: &Location) -> bool {
+        self.key_check == key_check(self.id, location.key.as_ref())
+    }
 }
 
 fn read<T: DeserializeOwned>(bucket: &Bucket, name: &str, seal: &Seal) -> Result<Option<T>> {
@@ -101,11 +108,38 @@ fn try_out(bucket: &Bucket) -> Result<()> {
 impl Backup {
     /// Opens the backup at a location, which must have the right key.
     pub fn open(location: &Location) -> Result<Backup> {
-        let bucket = Bucket::open(location)?;
+        Backup::open_in(Bucket::open(location)?, location)
+    }
+
+    /// The same for a reader that outlasts the store's errors, from the first request on.
+    pub fn open_patiently(location: &Location, patience: Patience) -> Result<Backup> {
+        let mut bucket = Bucket::open(location)?;
+        bucket.patience = Some(patience);
+        Backup::open_in(bucket, location)
+    }
+
+    /// Has a backup that is open outlast the store's errors.
+    #[must_use]
+    pub fn with_patience(mut self, patience: Patience) -> Backup {
+        self.bucket.patience = Some(patience);
+        self
+    }
+
+    /// Fails if this process has no credentials for the location. It sends nothing.
+    pub fn check_credentials(location: &Location) -> Result<()> {
+        Bucket::open(location).map(drop)
+    }
+
+    /// Fails unless the server and the credentials can do what a running backup needs.
+    pub fn check_writable(&self) -> Result<()> {
+        try_out(&self.bucket)
+    }
+
+    fn open_in(bucket: Bucket, location: &Location) -> Result<Backup> {
         let missing = || bucket.damaged(LABEL, "is missing, so there is no backup at that URL");
         let label = read_label(&bucket)?.ok_or_else(missing)?;
-        let why = match (label.key_check, key_check(label.id, location.key.as_ref())) {
-            (needed, given) if needed == given => return Ok(Backup { bucket, key: location.key, label }),
+        let why = match (label.key_check, location.key) {
+            _ if label.is_opened_by(location) => return Ok(Backup { bucket, key: location.key, label }),
             (_, None) => "says that it is encrypted. Give its key with --key-file",
             (None, _) => "says that it is not encrypted. Leave out --key-file",
             _ => "says that it is encrypted with another key than that in --key-file",

@@ -49,3 +49,10 @@ pub fn parse_time(text: &str) -> Result<u64> {
         "write a time in RFC 3339, as in 2027-01-08T14:05:00Z or 2027-01-08T15:05:00+01:00".into(),
     ))
 }
+
+/// The library's message leaves out the first cause, such as that the machine has no certificate authorities.
+pub fn with_cause(error: &dyn std::error::Error) -> String {
+    let cause = std::iter::successors(error.source(), |it| it.source()).last().map(ToString::to_string);
+    let said = error.to_string();
+    cause.filter(|cause| !said.contains(cause)).map_or(said.clone(), |cause| format!("{said}: {cause}"))
+}

@@ -6,7 +6,14 @@ use quorate_protocol::{Digest, Entry, GroupId, Slot};
 use quorate_storage::Milestone;
 use serde::{Deserialize, Serialize};
 
-use crate::{Location, Point};
+use crate::seal::FORMAT;
+use crate::{Error, KeyFingerprint, Location, Point, Result};
+
+/// The format of the map's [`Settings`] if they have a fingerprint in place of the key.
+const SETTINGS_WITH_FINGERPRINT: u8 = 2;
+
+/// As in a cluster's map.
+type Sections = std::collections::BTreeMap<String, Vec<u8>>;
 
 /// A value that may follow another one. A release that does not know it passes over it, and what that release has
 /// written reads as the default.
@@ -14,7 +21,7 @@ use crate::{Location, Point};
 pub struct Appended<T>(pub T);
 
 impl<'de, T: Deserialize<'de> + Default> Deserialize<'de> for Appended<T> {
-    fn deserialize<D: serde::Deserializer<'de>>(rest: D) -> Result<Self, D::Error> {
+    fn deserialize<D: serde::Deserializer<'de>>(rest: D) -> std::result::Result<Self, D::Error> {
         Ok(Appended(T::deserialize(rest).unwrap_or_default()))
     }
 }
@@ -175,7 +182,7 @@ pub enum Piece {
 /// The section of the cluster's map that says where the running backup goes.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
-    /// Where it is, with the secrets that it needs.
+    /// Where it is. Before version 14, this has the secrets that the backup needs.
     pub location: Location,
     /// The [`Label::id`] that must be found there.
     pub id: u64,
@@ -188,6 +195,9 @@ pub struct Settings {
     pub retention_s: u64,
     /// How many bytes of images a node may read in a second.
     pub pace: u64,
+    /// That of the key which each node must have in a file. It is stored after the other fields.
+    #[serde(skip)]
+    pub fingerprint: Option<KeyFingerprint>,
 }
 
 /// The section of the cluster's map that says which backup the cluster was created from.
@@ -199,30 +209,59 @@ pub struct Origin {
     pub point: Point,
 }
 
-macro_rules! section {
-    ($type:ident, $name:literal) => {
-        impl $type {
-            /// Its name among the map's sections.
-            pub const SECTION: &str = $name;
-
-            /// The section's bytes.
-            pub fn encode(&self) -> Vec<u8> {
-                postcard::to_stdvec(&(crate::seal::FORMAT, self)).expect("it is plain data")
-            }
-
-            /// Finds it among the sections of a map.
-            pub fn find(
-                sections: &std::collections::BTreeMap<String, Vec<u8>>,
-            ) -> crate::Result<Option<Self>> {
-                let decode = |bytes: &Vec<u8>| match postcard::from_bytes(bytes) {
-                    Ok((crate::seal::FORMAT, section)) => Ok(section),
-                    _ => Err(crate::Error::Refused(format!("the map's {:?} is from a newer release", $name))),
-                };
-                sections.get($name).map(decode).transpose()
-            }
-        }
-    };
+fn from_newer_release(section: &str) -> Error {
+    Error::Refused(format!("the map's {section:?} is from a newer release"))
 }
 
-section!(Settings, "backup");
-section!(Origin, "origin");
+impl Settings {
+    /// Its name among the map's sections.
+    pub const SECTION: &str = "backup";
+
+    /// The same backup for nodes that have its secrets themselves.
+    #[must_use]
+    pub fn without_secrets(self) -> Settings {
+        let fingerprint = self.location.fingerprint().or(self.fingerprint);
+        Settings { location: self.location.without_secrets(), fingerprint, ..self }
+    }
+
+    /// The section's bytes. Only settings with a fingerprint need version 14.
+    pub fn encode(&self) -> Vec<u8> {
+        match self.fingerprint {
+            Some(fingerprint) => postcard::to_stdvec(&(SETTINGS_WITH_FINGERPRINT, self, fingerprint)),
+            None => postcard::to_stdvec(&(FORMAT, self)),
+        }
+        .expect("it is plain data")
+    }
+
+    /// Finds it among the sections of a map.
+    pub fn find(sections: &Sections) -> Result<Option<Settings>> {
+        let decode = |bytes: &Vec<u8>| match postcard::take_from_bytes(bytes).ok()? {
+            ((FORMAT, settings), _) => Some(settings),
+            ((SETTINGS_WITH_FINGERPRINT, settings), rest) => {
+                Some(Settings { fingerprint: Some(postcard::from_bytes(rest).ok()?), ..settings })
+            }
+            _ => None,
+        };
+        let section = sections.get(Settings::SECTION);
+        section.map(|bytes| decode(bytes).ok_or_else(|| from_newer_release(Settings::SECTION))).transpose()
+    }
+}
+
+impl Origin {
+    /// Its name among the map's sections.
+    pub const SECTION: &str = "origin";
+
+    /// The section's bytes.
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(&(FORMAT, self)).expect("it is plain data")
+    }
+
+    /// Finds it among the sections of a map.
+    pub fn find(sections: &Sections) -> Result<Option<Origin>> {
+        let decode = |bytes: &Vec<u8>| match postcard::from_bytes(bytes) {
+            Ok((FORMAT, origin)) => Ok(origin),
+            _ => Err(from_newer_release(Origin::SECTION)),
+        };
+        sections.get(Origin::SECTION).map(decode).transpose()
+    }
+}

@@ -10,7 +10,8 @@
 //! adds an image of every group, a few in each increment. The increments of a finished sweep are a *base*, and nothing
 //! before a base is needed to read a time after it. A writer that cannot read the chain makes a *break*: it begins again with a first sweep.
 //!
-//! `format` has the stored types, `seal` their checksums and encryption, and `bucket` and `link` the I/O. A [`Chain`] writes a shard's
+//! `format` has the stored types, `seal` their checksums and encryption, `location` and `s3` the secrets, and `bucket`, `link` and `patience` the I/O.
+//! A [`Chain`] writes a shard's
 //! increments, and a [`Point`] reads them. Everything here blocks, and knows nothing of nodes.
 
 #![warn(missing_docs)]
@@ -24,18 +25,22 @@ mod format;
 mod gaps;
 mod increment;
 mod link;
+mod location;
+mod patience;
 mod point;
 mod rebuild;
+mod s3;
 mod seal;
 mod stretch;
 mod tally;
 
 pub use backup::{Backup, TallyFile};
-pub use bucket::Location;
 pub use chain::{Chain, Draft, Saving};
 pub use dealings::partners_since;
 pub use error::{Error, Result, parse_time, show_time};
 pub use format::{Appended, Dating, Exceptions, Label, Origin, Settings, Tally};
+pub use location::{KeyFingerprint, Location};
+pub use patience::Patience;
 pub use point::{Point, Seed, Survey};
 pub use rebuild::Restored;
 

@@ -30,7 +30,7 @@ pub struct Point {
 /// All that a founder needs to begin with the contents of a backup.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Seed {
-    /// Where the backup is.
+    /// Where the backup is. Only releases before version 14 have put its secrets here.
     pub location: Location,
     /// What is taken from it.
     pub origin: Origin,
@@ -147,18 +147,34 @@ impl Point {
         take: &(dyn Fn(Vec<Restored>) -> Result<()> + Sync),
         read: &(dyn Fn(usize) + Sync),
     ) -> Result<()> {
+        self.resume(backup, ranges, threads, take, &|_| false, &|_, all| {
+            read(all);
+            Ok(())
+        })
+    }
+
+    /// The same, but it leaves out the backup's shards that are `finished`. `finish` is told of each other one once all its groups
+    /// have been taken, and of how many shards there are to read, with the finished ones.
+    pub fn resume(
+        &self,
+        backup: &Backup,
+        ranges: &[RangeInclusive<GroupId>],
+        threads: usize,
+        take: &(dyn Fn(Vec<Restored>) -> Result<()> + Sync),
+        finished: &(dyn Fn(Shard) -> bool + Sync),
+        finish: &(dyn Fn(Shard, usize) -> Result<()> + Sync),
+    ) -> Result<()> {
         let shards = backup.label().shards;
         let mut wanted = BTreeMap::<Shard, Vec<_>>::new();
         for range in ranges {
             let touched = range.start().shard(shards).0..=range.end().shard(shards).0;
             touched.for_each(|shard| wanted.entry(Shard(shard)).or_default().push(range));
         }
-        in_parallel(wanted.keys().copied(), threads, |shard| {
+        in_parallel(wanted.keys().copied().filter(|&shard| !finished(shard)), threads, |shard| {
             for stretch in self.stretches(backup, shard, &wanted[&shard])? {
                 stretch.rebuild(backup, take)?;
             }
-            read(wanted.len());
-            Ok(())
+            finish(shard, wanted.len())
         })
     }
 

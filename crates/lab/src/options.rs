@@ -1,7 +1,7 @@
 //! How a demo is set up.
 
 use std::ffi::OsString;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// The folder of a demo for which none is named.
 pub const DEFAULT_DIR: &str = "demo-data";
@@ -65,6 +65,9 @@ pub struct DemoOptions {
     /// The contents of the file that names the backup to create the cluster from.
     #[arg(skip)]
     pub seed: Option<String>,
+    /// The file with the backup's key; by default `backup.key` in `dir`.
+    #[arg(skip)]
+    pub backup_key_file: Option<PathBuf>,
     /// The `quorate` binary that the nodes run; by default this process's own.
     #[arg(skip)]
     pub binary: Option<PathBuf>,
@@ -84,6 +87,15 @@ fn parse_regions(text: &str) -> Result<usize, String> {
 }
 
 impl DemoOptions {
+    /// The variables that have all nodes share one pair of files with the backup's secrets, by default in the demo's folder.
+    pub(crate) fn backup_files(&self, dir: &Path) -> [(&'static str, PathBuf); 2] {
+        let credentials = "QUORATE_BACKUP_CREDENTIALS_FILE";
+        [
+            ("QUORATE_BACKUP_KEY_FILE", self.backup_key_file.clone().unwrap_or(dir.join("backup.key"))),
+            (credentials, std::env::var_os(credentials).map_or(dir.join("backup.env"), PathBuf::from)),
+        ]
+    }
+
     /// One node a region in `dir`, on free ports.
     pub fn new(dir: impl Into<PathBuf>) -> Self {
         Self { dir: dir.into(), port: Some(0), ..Self::default() }

@@ -218,7 +218,7 @@ impl Supervisor {
     fn start(&self, name: &str) -> Result<()> {
         let mut node = self.node(name)?;
         let mut command = Command::new(&self.binary);
-        command.arg("node");
+        command.arg("node").envs(self.options.backup_files(&self.layout.borrow().dir));
         let environment = self.options.environment.iter().filter(|(node, ..)| node == name);
         command.envs(environment.map(|(_, variable, value)| (variable, value)));
         node.start(command)

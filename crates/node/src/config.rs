@@ -28,6 +28,9 @@ pub struct Config {
     /// The backup that `quorate serve` begins with. See [`Config::seed`].
     #[serde(skip)]
     pub seed: Option<Seed>,
+    /// The file with the backup's key that `quorate serve` has been given.
+    #[serde(skip)]
+    pub backup_key_file: Option<PathBuf>,
     /// The node's name, which is unique in its cluster.
     pub name: String,
     /// The name of its region.

@@ -91,6 +91,8 @@ pub enum Service {
     Parting,
     /// Reading through the log for entries that the backup lacks.
     LogSearch,
+    /// Whether the node has the key and the credentials for a backup. It is asked only from version 14.
+    BackupSecrets,
 }
 
 impl WorkerRequest {

@@ -45,6 +45,8 @@ enum Change {
 
 pub fn run(mut args: Args) -> Result<()> {
     args.options.seed = args.restore.seed()?.as_ref().map(serde_json::to_string).transpose()?;
+    args.options.backup_key_file =
+        args.restore.backup_key.key_file.as_ref().map(std::path::absolute).transpose()?;
     crate::block_on(start(args))
 }
 

@@ -75,7 +75,8 @@ pub fn run(args: Args) -> Result<()> {
         root_token_hash,
         recovery_token_hash: None,
     });
-    let config = Config { clients, seed, ..Config::standalone(dir, Some(listen)) };
+    let backup_key_file = restore.backup_key.key_file;
+    let config = Config { clients, seed, backup_key_file, ..Config::standalone(dir, Some(listen)) };
     let security = Security::for_clients(&config)?;
     let _served = dir.map(|dir| claim(dir, &config)).transpose()?;
     let welcome = welcome(&config);

@@ -36,6 +36,9 @@ spec:
       # A node gives 15 s of notice, and then needs up to 10 s.
       terminationGracePeriodSeconds: 30
       automountServiceAccountToken: false
+      {{- with .Values.serviceAccountName }}
+      serviceAccountName: {{ quote . }}
+      {{- end }}
       securityContext:
         runAsNonRoot: true
         fsGroup: 999
@@ -72,6 +75,12 @@ spec:
             {{- $settings = print "durable_counter_dir = '/var/lib/quorate-counter'\n" $settings }}
             {{- end }}
             - { name: SETTINGS, value: {{ quote $settings }} }
+            # The secret may get these files while the pod runs.
+            - { name: QUORATE_BACKUP_KEY_FILE, value: /etc/quorate/backup.key }
+            - { name: QUORATE_BACKUP_CREDENTIALS_FILE, value: /etc/quorate/backup.env }
+            {{- range .Values.env }}
+            - {{ toJson . }}
+            {{- end }}
           ports:
             - { name: client, containerPort: {{ .Values.ports.client }} }
             - { name: peer, containerPort: {{ .Values.ports.peer }} }

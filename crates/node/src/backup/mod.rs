@@ -11,6 +11,7 @@ mod parting;
 mod retention;
 mod round;
 mod search;
+pub(crate) mod secrets;
 mod tallies;
 mod wait;
 
@@ -21,8 +22,11 @@ pub(crate) use founding::restore_shards;
 pub(crate) use moves::BeforeMoves;
 use parking_lot::Mutex;
 pub(crate) use parting::Partings;
-use quorate_backup::{Backup, Location, MAX_SKEW_MICROS, Origin, Settings, Tally, TallyFile, show_time};
+use quorate_backup::{
+    Backup, KeyFingerprint, Location, MAX_SKEW_MICROS, Origin, Settings, Tally, TallyFile, show_time,
+};
 use quorate_protocol::Shard;
+use quorate_protocol::version::Feature;
 pub(crate) use retention::keep_log;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -52,8 +56,11 @@ type Answer<T> = Result<T, String>;
 /// What `quorate backup start` asks for.
 #[derive(Serialize, Deserialize)]
 pub struct BackupOrder {
-    /// Where the backup goes.
+    /// Where the backup goes. It needs secrets only until [`BackupStatus::nodes_have_secrets`].
     pub location: Location,
+    /// As in [`Settings::fingerprint`]. A node of the release before would ignore it, and encrypt nothing.
+    #[serde(default)]
+    pub fingerprint: Option<KeyFingerprint>,
     /// As in [`Settings::retention_s`].
     pub retention_s: u64,
     /// As in [`Settings::pace`].
@@ -67,6 +74,9 @@ pub struct BackupStatus {
     pub clusters: Vec<String>,
     /// The time by the node's clock.
     pub now: u64,
+    /// Whether the cluster is at a version at which each node has its own key and credentials.
+    #[serde(default)]
+    pub nodes_have_secrets: bool,
     /// The backup, if one is running.
     pub running: Option<RunningBackup>,
 }
@@ -152,10 +162,11 @@ impl Backups {
         node.handle(Service::Parting, move |question, _| this.clone().answer_parting(question));
         let this = backups.clone();
         node.handle(Service::LogSearch, move |question, _| this.clone().answer_search(question));
+        let this = backups.clone();
+        node.handle(Service::BackupSecrets, move |question, _| this.clone().answer_secrets(question));
         node.control().spawn(backups.clone().probe_store());
         node.control().spawn(backups.clone().keep());
         node.control().spawn(backups.clone().retain_log());
-        node.control().spawn(founding::forget_secrets(node.clone()));
         _ = node.membership().partings.backups.set(Arc::downgrade(&backups));
         backups
     }
@@ -185,7 +196,8 @@ impl Backups {
     }
 
     /// Starts a backup, or changes the settings of the one that runs at the same URL.
-    pub async fn begin(&self, BackupOrder { location, retention_s, pace }: BackupOrder) -> Answer<()> {
+    pub async fn begin(&self, order: BackupOrder) -> Answer<()> {
+        let BackupOrder { mut location, mut fingerprint, retention_s, pace } = order;
         let (url, map) = (location.url.clone(), self.current_map().await?);
         let is_own = match Settings::find(&map.sections).map_err(text)? {
             Some(running) => self.check_owner(&running).await.is_ok(),
@@ -198,9 +210,17 @@ impl Backups {
             _ => Ok(()),
         };
         check(&map.sections)?;
-        let (cluster, to) = (self.node.config().cluster.clone(), location.clone());
+        let are_secrets_own = map.allows(Feature::SecretsInFiles);
+        if are_secrets_own {
+            (fingerprint, location) = (location.fingerprint().or(fingerprint), location.without_secrets());
+            self.check_all_have_secrets(&location, fingerprint).await?;
+        } else if fingerprint.is_some() {
+            return Err("the cluster needs the key itself until `quorate cluster upgrade`".into());
+        }
+        let (node, to) = (self.node.clone(), location.clone());
         let started = self.node.stamp();
         let open = move || {
+            let (cluster, to) = (&node.config().cluster, secrets::locate(node.config(), &to, fingerprint)?);
             let backup = Backup::open_or_begin(&to, map.identity(), &cluster.id, cluster.shards)?;
             // A start under a fast clock must not pass for a later one than this.
             for file in TallyFile::BOTH {
@@ -212,9 +232,14 @@ impl Backups {
             Ok(backup)
         };
         let id = self.blocking(open).await?.label().id;
-        let settings = Settings { location, id, owner: self.owner(), started, retention_s, pace };
-        self.change_sections(|sections| {
-            check(sections).map(|()| drop(sections.insert(Settings::SECTION.into(), settings.encode())))
+        let settings =
+            Settings { location, id, owner: self.owner(), started, retention_s, pace, fingerprint };
+        self.change_map(|map| {
+            if map.allows(Feature::SecretsInFiles) != are_secrets_own {
+                return Err("the cluster has just been upgraded".into());
+            }
+            check(&map.sections)
+                .map(|()| drop(map.sections.insert(Settings::SECTION.into(), settings.encode())))
         })
         .await
         .map_err(|why| format!("{IN_DOUBT}: {why}"))?;
@@ -226,8 +251,8 @@ impl Backups {
     /// Ends the backup, and leaves its files. Returns its URL, unless none was running.
     pub async fn stop(&self) -> Answer<Option<String>> {
         let settings = Settings::find(&self.current_map().await?.sections).map_err(text)?;
-        self.change_sections(|sections| {
-            sections.remove(Settings::SECTION);
+        self.change_map(|map| {
+            map.sections.remove(Settings::SECTION);
             Ok(())
         })
         .await?;
@@ -257,14 +282,14 @@ impl Backups {
                 false => Some(Vec::new()),
             };
             let may_have_more_gaps = unlisted.is_none();
-            let Settings { location, id, retention_s, started, .. } = settings;
+            let Settings { location, id, retention_s, started, fingerprint, .. } = settings;
             // Such an end is about to be set back.
             let is_valid = tally.is_whole() && !self.is_ahead(tally.written);
             let covers = tally.earliest.filter(|_| is_valid).map(|first| (first, tally.end()));
             let saved_until = covers.and(Some(tally.saved_until()));
             let (gaps, trouble) =
                 (tally.gaps_with(unlisted.unwrap_or_default()), self.trouble_with(tally, started));
-            let is_encrypted = location.key.is_some();
+            let is_encrypted = location.key.is_some() || fingerprint.is_some();
             running = Some(RunningBackup {
                 url: location.url,
                 id,
@@ -277,7 +302,8 @@ impl Backups {
                 trouble,
             });
         }
-        Ok(BackupStatus { clusters, now: self.node.stamp(), running })
+        let nodes_have_secrets = map.allows(Feature::SecretsInFiles);
+        Ok(BackupStatus { clusters, now: self.node.stamp(), nodes_have_secrets, running })
     }
 
     /// The gaps that the increments show, unless finding them takes too long. The keeper has all the time that it needs.
@@ -314,11 +340,11 @@ impl Backups {
         self.node.membership().current_map(Instant::now() + MAP_TIMEOUT).await.map(Arc::new).map_err(text)
     }
 
-    async fn change_sections(
+    async fn change_map(
         &self,
-        change: impl Fn(&mut crate::membership::Sections) -> Answer<()>,
+        change: impl Fn(&mut quorate_cluster::ClusterMap) -> Answer<()>,
     ) -> Answer<()> {
-        self.node.membership().change_sections(change, Instant::now() + MAP_TIMEOUT).await.map_err(text)
+        self.node.membership().change_map(Instant::now() + MAP_TIMEOUT, change).await.map_err(text)
     }
 
     async fn blocking<T: Send + 'static>(
@@ -338,13 +364,16 @@ impl Backups {
         work: impl FnOnce(Arc<Backup>, u64) -> quorate_backup::Result<T> + Send + 'static,
     ) -> Answer<T> {
         self.check_owner(settings).await?;
-        let (id, location) = (settings.id, settings.location.clone());
+        let id = settings.id;
         let known = self.opened.lock().as_ref().filter(|(of, _)| of == settings).map(|(_, it)| it.clone());
         let backup = match known {
             Some(backup) => backup,
             None => {
-                let open =
-                    move || Backup::open(&location).and_then(|it| it.check_id(id).map(|()| Arc::new(it)));
+                let (node, Settings { location, fingerprint, .. }) = (self.node.clone(), settings.clone());
+                let open = move || {
+                    let backup = Backup::open(&secrets::locate(node.config(), &location, fingerprint)?)?;
+                    backup.check_id(id).map(|()| Arc::new(backup))
+                };
                 let backup = self.blocking(open).await?;
                 *self.opened.lock() = Some((settings.clone(), backup.clone()));
                 backup

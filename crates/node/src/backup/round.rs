@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use quorate_backup::{Appended, Chain, Draft, Error, Result, Saving, Settings, TallyFile};
+use quorate_backup::{Appended, Chain, Draft, Error, KeyFingerprint, Result, Saving, Settings, TallyFile};
 use quorate_cluster::{ClusterMap, SYSTEM_GROUP};
 use quorate_protocol::{AcceptorState, Disk, GroupId, NodeId, Shard};
 use quorate_storage::{Reach, View};
@@ -59,6 +59,8 @@ pub struct Ask {
     pub is_set_back: Appended<bool>,
     /// Entries that the replica's history lacks are [searched for](super::search).
     pub may_search: Appended<bool>,
+    /// That of the settings, whose own encoding has no place for it.
+    pub fingerprint: Appended<Option<KeyFingerprint>>,
 }
 
 /// How far a shard's increments have got. The fields are those of its [`Chain`].
@@ -110,11 +112,17 @@ impl Ask {
             goal: Appended(goal),
             is_set_back: Appended(known.is_set_back),
             may_search: Appended(false),
+            fingerprint: Appended(settings.fingerprint),
         }
     }
 
     pub fn encode(&self) -> Bytes {
         postcard::to_stdvec(self).expect("a question is plain data").into()
+    }
+
+    fn decode(question: &[u8]) -> Answer<Ask> {
+        let ask: Ask = postcard::from_bytes(question).map_err(text)?;
+        Ok(Ask { settings: Settings { fingerprint: ask.fingerprint.0, ..ask.settings }, ..ask })
     }
 }
 
@@ -148,8 +156,7 @@ impl Progress {
 impl Backups {
     pub(super) async fn answer(self: Arc<Self>, ask: Bytes) -> Bytes {
         let answer = async {
-            let (ask, mut silent): (Ask, _) =
-                (postcard::from_bytes(&ask).map_err(text)?, self.silent.subscribe());
+            let (ask, mut silent) = (Ask::decode(&ask)?, self.silent.subscribe());
             let (id, url, this) = (ask.settings.id, ask.settings.location.url.clone(), self.clone());
             // A round must run to its end, even if nobody waits for it any more.
             let round = async { self.node.control().spawn(async move { this.round(ask).await }).await };
@@ -452,7 +459,7 @@ impl Round<'_> {
     }
 
     /// A view of each group that a majority has confirmed, and that has all that was known at the barrier. The map is left out: it
-    /// has the backup's secrets, and means nothing to another cluster.
+    /// may have the backup's secrets, and means nothing to another cluster.
     fn confirmed_views(&self, groups: &[GroupId], reach: Reach) -> Result<Vec<(GroupId, Option<View>)>> {
         let (store, deadline) = (self.node.store(), Instant::now() + GROUP_TIMEOUT);
         let from_disk = |group| {

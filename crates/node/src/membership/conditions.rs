@@ -4,6 +4,7 @@ use quorate_protocol::version;
 use serde::{Deserialize, Serialize};
 
 use super::Membership;
+use crate::backup::secrets;
 
 const DIRECT_COMMITS: &str = "After the upgrade, nodes refuse these writes unless they come through a gateway: all of Java's \
     client, and those outside a transaction of Go's client, ndb and PHP's client before version 2. Give such applications a \
@@ -25,6 +26,10 @@ impl Membership {
         let mut conditions = Conditions::default();
         if turns_on(version::Feature::DirectCommitsAreGuarded) && !self.node.config.allow_repeatable_commits {
             conditions.warnings.push(DIRECT_COMMITS.into());
+        }
+        if turns_on(version::Feature::SecretsInFiles) {
+            conditions.obstacles.extend(secrets::obstacle_to_upgrade(self, self.node.config.clone()).await);
+            conditions.warnings.extend(secrets::stored_secrets(&self.map()).map(|_| secrets::WARNING.into()));
         }
         conditions
     }

@@ -67,9 +67,6 @@ use crate::{Config, Error, Refused, Router, Standby};
 /// Marks a store whose node has been told of its retirement. A retired node is given no newer map.
 pub const RETIRED: &str = "retired";
 
-/// As in [`ClusterMap::sections`].
-pub type Sections = std::collections::BTreeMap<String, Vec<u8>>;
-
 /// The other parts of the node that membership uses.
 pub struct Parts {
     pub id: NodeId,
@@ -185,15 +182,6 @@ impl Membership {
             if map.catalog.indexes.is_subset(&before.indexes) { Ok(()) } else { map.check_catalog() }
         };
         self.change_map(deadline, change_map).await
-    }
-
-    /// Changes the map's sections. `change` may be called more than once.
-    pub(crate) async fn change_sections(
-        &self,
-        change: impl Fn(&mut Sections) -> Result<(), String>,
-        deadline: Instant,
-    ) -> Result<(), Error> {
-        self.change_map(deadline, |map| change(&mut map.sections)).await
     }
 
     /// Whether no majority is in reach.

@@ -61,7 +61,7 @@ impl Membership {
 
     /// Applies `change` to the current map, as a transaction. When this returns, the node's own
     /// copy is at least that new. After an error it may have been applied, so it must be idempotent.
-    pub(super) async fn change_map(
+    pub(crate) async fn change_map(
         &self,
         deadline: Instant,
         change: impl Fn(&mut ClusterMap) -> Result<(), String>,

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use quorate_cluster::ClusterMap;
+use quorate_protocol::version::Feature;
 use quorate_protocol::{NodeId, version};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::Membership;
 use super::census::{SILENT_AFTER, unretired};
 use super::conditions::Conditions;
+use crate::backup::secrets;
 use crate::peer_rpc::ControlRequest;
 use crate::{Error, disk};
 
@@ -95,7 +97,7 @@ impl Membership {
 
         let question = || ControlRequest::UpgradeConditions { from, to };
         let answers =
-            self.ask_each(&nodes, async { Some(self.conditions(from, to).await) }, question, SILENT_AFTER);
+            self.ask_each(&nodes, async { Some(self.conditions(from, to).await) }, question, RAISED_WITHIN);
         let answers: Vec<Conditions> = answers.await.map_err(silent)?;
         let obstacles = answers.iter().flat_map(|it| &it.obstacles).collect::<BTreeSet<_>>().into_iter().map(
             |obstacle| {
@@ -116,6 +118,7 @@ impl Membership {
     /// Raises the cluster to the version of its nodes' release, and returns once every node runs at that. A refusal is
     /// [`Error::Invalid`], and changes nothing.
     pub async fn upgrade(&self, deadline: Instant) -> Result<Upgrade, Error> {
+        let checked = secrets::stored_secrets(&self.current_map(deadline).await?);
         let (upgrade @ Upgrade { from, to, .. }, nodes) = self.check_upgrade(deadline).await?;
         let unfinished = |why| Error::Unavailable {
             why: format!(
@@ -128,6 +131,9 @@ impl Membership {
             .map_err(|silent| unfinished(format!("{silent} did not answer")))?;
         let raise = |map: &mut ClusterMap| {
             map.cluster_version = map.cluster_version.max(to);
+            if map.allows(Feature::SecretsInFiles) && !Feature::SecretsInFiles.is_allowed_at(from) {
+                secrets::drop_secrets(map, checked.as_ref())?;
+            }
             unretired(map)
                 .iter()
                 .all(|id| nodes.contains(id))

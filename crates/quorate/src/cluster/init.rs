@@ -141,7 +141,8 @@ pub fn run(args: &Args) -> Result<()> {
     let quorum = Quorum::try_from(regions.len())
         .map_err(|why| anyhow!("these nodes are in {} regions, but {why}", regions.len()))?;
     let indexes = args.indexes.as_ref().map(|path| read_indexes(path)).transpose()?;
-    let seed = args.restore.seed()?.as_ref().map(serde_json::to_string).transpose()?;
+    let restore = args.restore.seed()?;
+    let seed = restore.as_ref().map(serde_json::to_string).transpose()?;
 
     let cluster = toml! {
         id = (id.as_str())
@@ -162,7 +163,7 @@ pub fn run(args: &Args) -> Result<()> {
 
     fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
     indexes.map(|text| fs::write(out.join("index.yaml"), text)).transpose()?;
-    seed.as_ref().map(|seed| quorate_lab::write_secret(&out.join(SEED), seed)).transpose()?;
+    seed.as_ref().map(|seed| fs::write(out.join(SEED), seed)).transpose()?;
     say!("Cluster {id}. Start these, each on its machine:")?;
     let insecure = if exposed && root.is_none() { " --insecure" } else { "" };
     if !args.no_tls {
@@ -181,12 +182,16 @@ pub fn run(args: &Args) -> Result<()> {
     if !args.no_tls {
         say!("Keep {} off the nodes: it admits new members.", out.join("certs/ca.key").display())?;
     }
-    if seed.is_some() {
-        let file = out.join(SEED);
-        say!(
-            "Each node then reads its part of the backup. {} has the secrets for that. The nodes clear their copies once all serve: delete any other then.",
-            file.display()
-        )?;
+    if let Some(restore) = restore {
+        say!("Each node then reads its part of the backup that {} names.", out.join(SEED).display())?;
+        if restore.origin.label.key_check.is_some() {
+            say!("For that, each needs the backup's key in the file backup.key, beside its configuration.")?;
+        }
+        if restore.location.url.starts_with("s3:") {
+            say!(
+                "Each needs the store's AWS_ variables in the file backup.env beside its configuration, or in its environment."
+            )?;
+        }
     }
     if quorum == Quorum::THREE {
         say!(

@@ -179,7 +179,7 @@ pub fn run(args: Args) -> Result<()> {
 
 /// The group as the backup has it, and in words the time of that and its partners since.
 fn read_past(args: &Args, root: &pb::Key) -> Result<(Entities, String, String)> {
-    let (backup, group) = (Backup::open(&args.key.locate(&args.from)?)?, quorate_entity::group_of(root)?);
+    let (backup, group) = (args.key.open(&args.from)?, quorate_entity::group_of(root)?);
     let (label, target) = (backup.label(), &args.common.target);
     let status = backup::status(target)?;
     if !status.clusters.contains(&label.cluster.to_string()) {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use humantime::format_duration;
-use quorate_backup::{Backup, Location, Origin, Point, Seed, parse_time, show_time};
+use quorate_backup::{Backup, Location, Origin, Patience, Point, Seed, parse_time, show_time};
 use quorate_node::{BackupOrder, BackupStatus, IN_DOUBT};
 use serde_json::json;
 
@@ -19,6 +19,9 @@ use crate::output::{remark, say};
 const START_WAITS_FOR: Duration = Duration::from_secs(20);
 /// `wait` rides out the restart of the node that it asks.
 const RETRY_FOR: Duration = Duration::from_secs(30);
+/// A command that has opened a backup repeats each read for this long, while the store throttles it or is away.
+const STORE_MAY_FAIL_FOR: Duration = Duration::from_secs(15 * 60);
+const NOT_STARTED: &str = "the backup was not started";
 const HEALTHY_LAG: Duration = Duration::from_secs(60);
 /// A backup of up to this size is read whole before a cluster is set up from it. Of a larger one only the indexes are.
 const MAX_REHEARSED_BYTES: u64 = 1 << 30;
@@ -44,8 +47,8 @@ pub struct Args {
 enum Command {
     /// Start the backup, go on with one that was stopped, or change its settings
     ///
-    /// For S3, set AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, and AWS_REGION or AWS_ENDPOINT_URL. The nodes
-    /// are given this command's AWS_ variables, in addition to their own.
+    /// Each node needs the secrets itself, in files beside its configuration: the key in backup.key, and for S3 lines such as
+    /// AWS_ACCESS_KEY_ID=... in backup.env, unless its environment has them. The command is refused while a node lacks them.
     Start {
         /// file:///FOLDER, which all nodes must share, or s3://BUCKET/PREFIX
         #[arg(long, value_name = "URL")]
@@ -80,7 +83,7 @@ enum Command {
 pub struct Key {
     /// The key that encrypts the backup, as from `openssl rand -hex 32`. Without it, nothing can be restored
     #[arg(long, value_name = "FILE", env = "QUORATE_BACKUP_KEY_FILE")]
-    key_file: Option<PathBuf>,
+    pub key_file: Option<PathBuf>,
 }
 
 impl Key {
@@ -88,6 +91,14 @@ impl Key {
         let read =
             |path: &PathBuf| std::fs::read(path).with_context(|| format!("cannot read {}", path.display()));
         Ok(Location::new(url, self.key_file.as_ref().map(read).transpose()?.as_deref())?)
+    }
+
+    /// Opens a backup for reading. A wrong address fails at once, and later errors of the store are waited out.
+    pub fn open(&self, url: &str) -> Result<Backup> {
+        let tell = |obstacle: Option<&quorate_backup::Error>| {
+            obstacle.inspect(|why| remark!("Waiting for the backup's store: {why}"));
+        };
+        Ok(Backup::open(&self.locate(url)?)?.with_patience(Patience::new(STORE_MAY_FAIL_FOR, tell)))
     }
 }
 
@@ -102,7 +113,7 @@ pub struct RestoreFrom {
     #[arg(long, value_name = "T", requires = "restore_from", value_parser = parse_time)]
     time: Option<u64>,
     #[command(flatten)]
-    backup_key: Key,
+    pub backup_key: Key,
 }
 
 impl RestoreFrom {
@@ -110,8 +121,8 @@ impl RestoreFrom {
     pub fn seed(&self) -> Result<Option<Seed>> {
         let Some(url) = &self.restore_from else { return Ok(None) };
         let check = || {
-            let location = self.backup_key.locate(url)?;
-            let backup = Backup::open(&location)?;
+            let (location, backup) =
+                (self.backup_key.locate(url)?.without_secrets(), self.backup_key.open(url)?);
             let point = Point::choose(&backup, self.time, None)?;
             let (bytes, tally) = (point.survey(&backup)?.bytes, backup.tally()?);
             if bytes <= MAX_REHEARSED_BYTES {
@@ -190,15 +201,21 @@ pub fn run(Args { command, json, target, .. }: Args) -> Result<()> {
     match command {
         Command::Start { to, retention, pace, key } => {
             ensure!(retention.as_secs() > 0, "--retention must be at least a second");
+            let location = key.locate(&to)?;
+            let (location, fingerprint) = match status(&target).context(NOT_STARTED)?.nodes_have_secrets {
+                true => (location.without_secrets(), location.fingerprint()),
+                false => (location, None),
+            };
             let order = BackupOrder {
-                location: key.locate(&to)?,
+                location,
+                fingerprint,
                 retention_s: retention.as_secs(),
                 pace: u64::from(pace) * 1_000_000,
             };
             target.connect()?.post::<()>("/admin/backup/start", &order).map_err(|error| {
                 match error.is::<ureq::Error>() || format!("{error:#}").contains(IN_DOUBT) {
                     true => error.context("the backup may have been started. See `quorate backup status`"),
-                    false => error.context("the backup was not started"),
+                    false => error.context(NOT_STARTED),
                 }
             })?;
             wait(&target, START_WAITS_FOR).context("the backup has been started, but is not getting on")?;
@@ -212,7 +229,7 @@ pub fn run(Args { command, json, target, .. }: Args) -> Result<()> {
         Command::Verify { from, key } => {
             let running =
                 || status(&target)?.running.context("no backup is running. Name one with --from URL");
-            verify(&key.locate(&from.map_or_else(|| running().map(|it| it.url), Ok)?)?, json)
+            verify(&key, &from.map_or_else(|| running().map(|it| it.url), Ok)?, json)
         }
         Command::Stop => match target.connect()?.post::<Option<String>>("/admin/backup/stop", &())? {
             stopped if json => say!("{}", json!({ "stopped": stopped })),
@@ -277,8 +294,8 @@ fn show_gaps(gaps: &[(u64, u64)]) -> Result<()> {
     in_words(gaps).iter().try_for_each(|[after, before]| say!("It has a gap between {after} and {before}."))
 }
 
-fn verify(location: &Location, json: bool) -> Result<()> {
-    let backup = Backup::open(location)?;
+fn verify(key: &Key, url: &str, json: bool) -> Result<()> {
+    let backup = key.open(url)?;
     let tally = backup.tally()?;
     let point = Point::choose(&backup, None, None)?;
     let found = point.verify(&backup, threads(), &shard_counter("verified"))?;
@@ -291,6 +308,6 @@ fn verify(location: &Location, json: bool) -> Result<()> {
         );
     }
     let size = megabytes(found.bytes);
-    say!("The backup at {} is sound: {files} files, {size}, from {earliest} to {latest}.", location.url)?;
+    say!("The backup at {url} is sound: {files} files, {size}, from {earliest} to {latest}.")?;
     show_gaps(&gaps)
 }

@@ -5,6 +5,7 @@ mod faults;
 mod moves;
 mod outages;
 mod procedures;
+mod resuming;
 mod secrets;
 mod store;
 
@@ -50,6 +51,16 @@ impl Desk {
         let dir = TempDir::new().unwrap();
         fs::write(dir.path().join("key"), "an operator's key of enough length\n").unwrap();
         Desk { dir, variables: Vec::new() }
+    }
+
+    /// Gives a demo's nodes this desk's key and credentials, and returns the flag that names the demo.
+    fn equip(&self, rig: &Rig) -> String {
+        let (dir, credentials) =
+            (rig.demo.dir(), self.variables.iter().filter(|it| it.0.starts_with("AWS_")));
+        fs::copy(self.path().join("key"), dir.join("backup.key")).unwrap();
+        let lines = String::from_iter(credentials.map(|(name, value)| format!("{name}={value}\n")));
+        fs::write(dir.join("backup.env"), lines).unwrap();
+        format!("--dir {}", dir.display())
     }
 
     fn path(&self) -> &Path {
@@ -152,7 +163,7 @@ async fn allocate_ids(client: &Client) -> BTreeSet<Vec<u8>> {
 /// The keeper's region goes dark, a disk is lost and a node is killed, all under load. Then the whole cluster is destroyed.
 async fn a_destroyed_cluster_comes_back(desk: &Desk, url: &str, shape: &str) {
     let rig = Rig::start_with(|options| options.shards = Some(12)).await;
-    let old = format!("--dir {} --via us-west", rig.demo.dir().display());
+    let old = format!("{} --via us-west", desk.equip(&rig));
     let mut load = Load::start(&rig).await;
     let (ids, indexes) =
         (allocate_ids(&rig.client(UsWest)).await, desk.run(&format!("quorate index list --yaml {old}")));

@@ -227,7 +227,7 @@ async fn growing_in_all_regions_at_once_leaves_no_gap() {
     assert_eq!(gap_ends, [0; 16]);
 }
 
-/// Bug 4110.
+/// Bugs 4110 and 6403.
 #[test]
 fn credentials_that_cannot_write_do_not_replace_working_ones() {
     let (desk, store) = Desk::with_store();
@@ -237,7 +237,7 @@ fn credentials_that_cannot_write_do_not_replace_working_ones() {
     });
     let (_server, start) = (desk.serve(""), format!("quorate backup start --to {URL}"));
     desk.run(&start);
-    desk.refuses(&format!("export AWS_ACCESS_KEY_ID=reader; {start}"), "the backup was not started");
+    desk.run(&format!("export AWS_ACCESS_KEY_ID=reader; {start}"));
     desk.run("quorate put User/ada && quorate backup wait");
     assert!(desk.restored(URL).contains("ada"));
 }
@@ -329,6 +329,7 @@ async fn the_others_carry_on_if_the_store_does_not_answer_one_node() {
         options.environment.push((format!("{EuWest}-1"), "AWS_USER_AGENT".into(), "odd".into()));
     })
     .await;
+    desk.equip(&rig);
     let at = format!("--endpoint {}", rig.node(UsEast).endpoint);
     desk.run(&format!("quorate backup start --to {URL} {at} && quorate backup wait {at}"));
     let (ignored, silence) = (Arc::new(std::sync::OnceLock::new()), Fate::Delayed(Duration::from_secs(600)));
@@ -389,6 +390,7 @@ async fn beside_a_failing_store_a_restore_is_exact_or_refused() {
     let (mut desk, store) = Desk::with_store();
     desk.variables.push(("FLAGS", "--project test".into()));
     let rig = Rig::start_with(|it| (it.regions, it.shards) = (Some(3), Some(2))).await;
+    desk.equip(&rig);
     let (at, client) = (format!("--endpoint {}", rig.node(UsEast).endpoint), rig.client(UsEast));
     desk.run(&format!("quorate backup start --to {URL} {at} && quorate backup wait {at}"));
     let restore = |time| desk.try_restore(&format!("{URL} --time {}", show_time(time)));

@@ -25,7 +25,7 @@ fn takes_no_increment(request: &Request) -> Fate {
 async fn the_entries_that_only_former_holders_have_leave_no_gap() {
     let (desk, store) = Desk::with_store();
     let rig = Rig::start_with(|it| (it.regions, it.shards) = (Some(3), Some(4))).await;
-    let at = format!("--dir {}", rig.demo.dir().display());
+    let at = desk.equip(&rig);
     desk.run(&format!("quorate backup start --to {URL} {at} && quorate backup wait {at}"));
     store.decide_by(takes_no_increment);
     let client = Client::new(&rig.nodes[0].endpoint);
@@ -57,7 +57,7 @@ async fn the_entries_before_a_state_that_a_replica_has_copied_leave_no_gap() {
     let (mut desk, store) = Desk::with_store();
     desk.variables.push(("FLAGS", "--project test".into()));
     let rig = Rig::start_with(|it| it.shards = Some(2)).await;
-    let at = format!("--dir {}", rig.demo.dir().display());
+    let at = desk.equip(&rig);
     desk.run(&format!("quorate backup start --to {URL} {at} && quorate backup wait {at}"));
     store.decide_by(takes_no_increment);
     let kill = async |region| rig.inject(Fault::Kill { node: rig.name(region) }).await;

@@ -62,7 +62,7 @@ async fn every_node_keeps_its_log_until_the_backup_has_it_across_restarts_and_mo
         it.settings.push("cache_mib=2".into());
     })
     .await;
-    let (at, client) = (format!("--dir {}", rig.demo.dir().display()), Client::new(&rig.nodes[0].endpoint));
+    let (at, client) = (desk.equip(&rig), Client::new(&rig.nodes[0].endpoint));
     desk.run(&format!("quorate backup start --to {URL} {at} && quorate backup wait {at}"));
     store.decide_by(|_| Fate::Status(403));
     for user in 1..=USERS {
@@ -75,9 +75,8 @@ async fn every_node_keeps_its_log_until_the_backup_has_it_across_restarts_and_mo
         rig.inject(Fault::Kill { node: node.name.clone() }).await;
     }
     rig.mend().await;
-    for region in quorate_lab::Region::of_demo(rig.nodes.iter().map(|it| it.region)) {
-        desk.run(&format!("quorate cluster add --new 1 --region {region} {at}"));
-    }
+    let add = |region| desk.run(&format!("quorate cluster add --new 1 --region {region} {at}"));
+    std::thread::scope(|scope| rig.nodes[..3].iter().for_each(|it| _ = scope.spawn(|| add(it.region))));
     churn(&rig).await;
 
     store.decide_by(|_| Fate::Served);

@@ -37,11 +37,17 @@ impl Desk {
         self.run("quorate export --project mail")
     }
 
-    fn start_backup(&self) {
-        self.run(&commands("Continuous backup")[..4].join(" && "));
+    /// Makes the manual's key, and starts a node that has it.
+    fn serve_with_key(&self) -> Running {
+        self.run(&format!("test -e backup.key || {}", commands("Continuous backup")[0]));
+        self.serve("--key-file backup.key")
     }
 
-    fn spawn(&self, line: &str) -> Running {
+    fn start_backup(&self) {
+        self.run(&commands("Continuous backup")[1..4].join(" && "));
+    }
+
+    pub(super) fn spawn(&self, line: &str) -> Running {
         let line = line.replacen("quorate", &format!("exec {BINARY}"), 1);
         Running(self.shell(&line).stdout(Stdio::null()).spawn().unwrap(), Signal::KILL)
     }
@@ -93,8 +99,8 @@ impl Desk {
 #[test]
 fn a_backup_is_made_and_restored_as_the_manual_says() {
     let (desk, _store) = Desk::with_store();
-    let (_server, all) = (desk.serve(""), desk.fill(3));
-    let said = desk.run(&commands("Continuous backup").join(" && "));
+    let (_server, all) = (desk.serve_with_key(), desk.fill(3));
+    let said = desk.run(&commands("Continuous backup")[1..].join(" && "));
     assert!(
         ["(encrypted, retention 30days)", "is sound", "Stopped"].iter().all(|it| said.contains(it)),
         "{said}"
@@ -111,8 +117,7 @@ fn a_backup_is_made_and_restored_as_the_manual_says() {
 #[test]
 fn a_backups_start_is_interrupted_and_run_again() {
     let (desk, store) = Desk::with_store();
-    let (mut server, all, manual) = (desk.serve(""), desk.fill(3), commands("Continuous backup"));
-    desk.run(manual[0]);
+    let (mut server, all, manual) = (desk.serve_with_key(), desk.fill(3), commands("Continuous backup"));
     for file in ["probe", "label", "latest", "shards", "waits"] {
         let ((tell, told), mut has_struck) = (channel(), false);
         store.decide_by(move |it| match has_struck {
@@ -127,7 +132,7 @@ fn a_backups_start_is_interrupted_and_run_again() {
         told.recv().unwrap();
         drop((command, server));
         store.decide_by(|it| if it.target.contains("shards") { Fate::Status(500) } else { Fate::Served });
-        server = desk.serve("");
+        server = desk.serve_with_key();
     }
     store.decide_by(|_| Fate::Served);
     desk.run(&manual[1..].join(" && "));
@@ -139,7 +144,7 @@ fn a_backups_start_is_interrupted_and_run_again() {
 #[test]
 fn a_single_nodes_restore_is_interrupted_and_run_again() {
     let ((desk, store), (tell, told)) = (Desk::with_store(), channel());
-    let (server, all) = (desk.serve(""), desk.fill(3));
+    let (server, all) = (desk.serve_with_key(), desk.fill(3));
     desk.start_backup();
     drop(server);
     let folder = desk.path().join("new/state");
@@ -156,17 +161,19 @@ fn a_single_nodes_restore_is_interrupted_and_run_again() {
     assert_eq!(desk.run("quorate export --project mail --dir new"), all);
 }
 
-/// Bug 3106.
+/// Bugs 3106 and 5343.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn founders_restore_a_cluster_and_then_keep_none_of_the_backups_secrets() {
+async fn founders_restore_a_cluster_with_secrets_of_their_own() {
     let ((desk, _store), hosts) = (Desk::with_store(), [(); 3].map(|()| crate::machines::new_host()));
-    let (_server, all) = (desk.serve(""), desk.fill(3));
+    let (_server, all) = (desk.serve_with_key(), desk.fill(3));
     desk.start_backup();
     desk.run(&format!(
         "quorate cluster init --shards 4 a={} b={} c={} --out new {RESTORE}",
         hosts[0], hosts[1], hosts[2]
     ));
-    desk.run(r#"sed -i '1i counter_dir = "."' new/*.toml && grep made-up new/restore.json"#);
+    desk.run(r#"sed -i '1i counter_dir = "."' new/*.toml && cp backup.key new"#);
+    let seed = desk.run("cat new/restore.json");
+    assert!(seed.contains(r#""key":null"#) && !seed.contains("made-up"), "{seed}");
     let _nodes = ["a", "b", "c"].map(|n| desk.spawn(&format!("quorate node --config new/{n}-1.toml")));
     let create = "quorate cluster create --config new/a-1.toml";
     desk.run(create);
@@ -175,15 +182,13 @@ async fn founders_restore_a_cluster_and_then_keep_none_of_the_backups_secrets() 
         hosts[0]
     );
     assert_eq!(desk.run(&read), all);
-    let is_clean = |file: String| file.contains(r#""key":null"#) && !file.contains("made-up");
-    eventually("the secrets are gone", async || is_clean(desk.run("cat new/restore.json"))).await;
     desk.run(create);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_group_is_restored_as_the_manual_says_also_after_an_interruption() {
     let (desk, _store) = Desk::with_store();
-    let (_server, all) = (desk.serve(""), desk.fill(5000));
+    let (_server, all) = (desk.serve_with_key(), desk.fill(5000));
     desk.start_backup();
     let [show, apply] = commands("Restoring one group").try_into().unwrap();
     let show = show.replace("2027-01-08T14:05:00Z", &now());
@@ -202,7 +207,7 @@ async fn a_group_is_restored_as_the_manual_says_also_after_an_interruption() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_export_puts_a_group_back_as_the_manual_says_also_after_interruptions() {
     let desk = Desk::new();
-    let (_server, all) = (desk.serve(""), desk.fill(5000));
+    let (_server, all) = (desk.serve_with_key(), desk.fill(5000));
     let [whole, events, ada, delete, import] = commands("Export").try_into().unwrap();
     drop(desk.hold_at_second("runQuery", whole));
     assert!(!desk.path().join("mail.jsonl").exists());
@@ -310,7 +315,17 @@ async fn known_issue_3120_reading_a_backup_takes_less_memory_than_its_largest_gr
 fn a_start_whose_answer_is_lost_is_not_called_undone() {
     let (desk, door) = (Desk::new(), TcpListener::bind("127.0.0.1:0").unwrap());
     let start = format!("quorate backup start --to {} --endpoint {}", desk.url(), door.local_addr().unwrap());
-    std::thread::spawn(move || door.incoming().flatten().for_each(|mut it| _ = it.read(&mut [0; 4096])));
+    // The command asks for the status before it gives its order.
+    let status = r#"{"clusters":[],"now":0,"running":null}"#;
+    let status =
+        format!("HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{status}", status.len());
+    std::thread::spawn(move || {
+        for (mut socket, mut request) in door.incoming().flatten().map(|it| (it, [0; 4096])) {
+            if socket.read(&mut request).is_ok() && request.starts_with(b"GET") {
+                _ = socket.write_all(status.as_bytes());
+            }
+        }
+    });
     desk.refuses(&start, "may have been started");
 }
 
