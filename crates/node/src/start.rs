@@ -49,6 +49,7 @@ impl Node {
     /// may be a [`Refused`]. It must be called on the [`control_runtime`].
     pub async fn start(config: Config, waiting: &Waiting) -> Result<Arc<Node>, StartError> {
         quorate_storage::check_user(&config.data)?;
+        membership::outwait_old_cluster(&config, waiting).await?;
         let mut counter = lock_counter(&config, waiting).await?;
         let listener = (!config.is_standalone).then(|| listen(config.peer_listen)).transpose();
         let listener = listener.map_err(|error| format!("cannot listen for peers: {error}"))?;

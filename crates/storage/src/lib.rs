@@ -56,5 +56,6 @@ pub use past::{Milestone, Replay, log_digest_after};
 pub use restore::{IDENTITY, RESTORED, RUN, Restored, restore};
 pub use store::Store;
 pub use transfer::{Founded, rewrite_page, validate_page};
+pub use version::marked_version;
 pub use vote_log::search::{Finds, LogSearch, Standing};
 pub use watch::{Keeps, Watch};

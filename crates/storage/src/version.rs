@@ -26,9 +26,17 @@ pub fn on_opening(found: u32) -> Result<u32> {
 
 /// The same, by the names of the store's files alone.
 pub fn by_marks(state: &Path) -> Result<u32> {
+    on_opening(highest_mark(state))
+}
+
+fn highest_mark(state: &Path) -> u32 {
     let names = fs::read_dir(state).into_iter().flatten().flatten().map(|file| file.file_name());
-    let marks = names.filter_map(|name| name.to_str()?.strip_prefix(PREFIX)?.parse().ok());
-    on_opening(marks.max().unwrap_or(FIRST))
+    names.filter_map(|name| name.to_str()?.strip_prefix(PREFIX)?.parse().ok()).max().unwrap_or(FIRST)
+}
+
+/// The version of the store in a data folder, if that has one. It opens no file.
+pub fn marked_version(dir: &Path) -> Option<u32> {
+    Some(crate::store_folder(dir)).filter(|state| state.is_dir()).map(|state| highest_mark(&state))
 }
 
 /// Keeps the releases that do not know this version away from the store. It is durable when this returns.

@@ -1,6 +1,7 @@
 //! How a connection begins: who is calling, whom, and what for.
 
 mod greeter;
+mod outdated;
 mod trust;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -249,6 +250,11 @@ impl Transport {
         region: Option<RegionId>,
         purpose: Purpose,
     ) -> io::Result<Dialed> {
+        if matches!(purpose, Purpose::Join { .. })
+            && let Some(advice) = self.advice_if_outdated(address, region).await?
+        {
+            return Err(io::Error::other(advice));
+        }
         let dialing = async { self.call(self.connect(address, region).await?, address, None, purpose).await };
         tokio::time::timeout(HANDSHAKE_TIMEOUT, dialing).await?
     }
@@ -347,6 +353,18 @@ impl Transport {
         member: Option<&Member>,
         purpose: Purpose,
     ) -> io::Result<Greeted> {
+        let versions = self.offer(&purpose);
+        self.greet_at(socket, member, purpose, versions).await
+    }
+
+    /// The same, with an offer of these `versions`.
+    async fn greet_at(
+        &self,
+        socket: TcpStream,
+        member: Option<&Member>,
+        purpose: Purpose,
+        versions: RangeInclusive<u32>,
+    ) -> io::Result<Greeted> {
         let to = member.map(|member| member.id);
         let handle = socket.as_fd().try_clone_to_owned()?;
         let socket = MovableSocket::new(socket, Handle::current().id());
@@ -358,7 +376,7 @@ impl Transport {
         let sent = Instant::now();
         let hello = Hello {
             preamble: PREAMBLE,
-            versions: self.versions(),
+            versions,
             cluster: self.shape.clone(),
             from: self.introduce_to(to),
             to,
@@ -438,9 +456,8 @@ impl Transport {
             ));
         }
         let hello: Hello = decode(frame)?;
-        // The last release offers its newest version even while it runs at an older one.
-        if hello.from.membership.is_some() && *theirs.start() < version::OLDEST {
-            return refuse(&format!("the caller still runs at version {}, and it cannot", theirs.start()));
+        if let Some(why) = hello.from.membership.and(outdated::objection(&theirs)) {
+            return refuse(&why);
         }
         if hello.cluster.id != self.shape.id {
             return refuse("it belongs to another cluster");
