@@ -105,7 +105,7 @@ The stamp still counts if the node has heard a peer of another region with that 
 A read that is passed on used to keep only its first stamp. Now both must hold, since the gateway may share the second node's machine.
 
 It costs such a gateway the round trip in the table above. The test is `a_gateway_and_a_neighbour_that_were_paused_with_a_node_get_no_stale_read`, on real processes. It replaces a simulated one, since the rule is outside the protocol.
-Two virtual machines that are paused together, a container with a time namespace, and a gateway of version 12 are not told apart.
+Two virtual machines that are paused together, and a container with a time namespace, are not told apart. A gateway of version 12, which names no clock, [is refused](../membership/leaving-version-12.md).
 
 ## Tokens and abandoned commits
 

@@ -16,8 +16,9 @@ It then waits until each outbox has no letter as old as the newest that it found
 **The test** is `an_export_has_the_messages_that_were_queued_before_it_began`.
 
 **The cost.** A barrier in every shard, also for one key. In three runs of the demo, exporting one entity took 0.15 s with 16 shards and 5.0 s with 2,048, against 0.02 s without the wait.
-An export of one group now fails beside a shard or a group that cannot be read, unless it is given `--no-wait`. A replica of version 12 cannot answer this scan, so until `quorate cluster upgrade` the command only says that messages may be lacking.
+An export of one group now fails beside a shard or a group that cannot be read, unless it is given `--no-wait`.
 
-**That case is open.** `known_issue_4103_*` is expected to fail. It looks for that remark, and not for a missing message.
+**At version 12** a replica could not answer this scan, so the command only said that messages might be lacking. That ended when [nodes stopped running at that version](../membership/leaving-version-12.md).
+`an_export_waits_for_queued_messages_in_a_cluster_from_version_12` looks for that remark, and not for a missing message.
 
 A wait without that scan was weighed: list the groups, and read each outbox as a courier does, which version 12 can answer. It costs a current read for each group, and misses a sender that has no entity. So the remark would have to stay. Messages that are queued during an export are [bug 4972](bug-4972-an-export-lacks-the-messages-that-are-on-their-way.md).

@@ -10,4 +10,4 @@
 
 **The test** is `a_copy_that_only_version_12_must_refuse_blocks_nobody_else`. It reads the record as that release does.
 
-**The cost.** One more record after each answer that Java loses.
+**The cost** was one more record after each answer that Java loses. Since [nodes refuse a gateway of version 12](../membership/leaving-version-12.md), such records are only read.

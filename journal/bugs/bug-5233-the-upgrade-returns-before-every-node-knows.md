@@ -1,7 +1,5 @@
 # Bug 5233: the upgrade returns before every node knows
 
-**This bug is open.**
-
 **Who found it.** [An independent record](../testing/the-last-record.md) of `73561866`.
 
 **How it showed.** Within 25 ms after `quorate cluster upgrade` had returned, one node gave two snapshot replies that were not the state at their own `read_time`. The manual allows that only until that command.
@@ -11,9 +9,9 @@ It shows the old value, and a query at its `read_time` shows the new one. That h
 
 **The cause.** `Membership::upgrade` returns once the new map is chosen. A node answers by the rules of version 12 until it has that map, so by reading, the other faults of that version can show then too.
 
-**The fix.** [A patch](bug-5233.patch) makes the command wait until every node has the map, and otherwise say that the upgrade is unfinished. With it, the steps above showed nothing in three runs of three.
-It is not applied, because the code had been frozen for its last check. It has had no other test.
+**The fix.** Once the map is chosen, the command has every node raise its own copy, with the step that a salvage uses. If one does not answer, it says that the upgrade is unfinished.
+A first patch polled the nodes until each had heard of the map. That worked too, but it waited for gossip and needed a loop of its own.
 
-**The test.** `known_issue_5233_every_node_knows_of_an_upgrade_once_it_has_returned` is expected to fail.
+**The test** is `every_node_knows_of_an_upgrade_once_it_has_returned`.
 
-**The cost.** None.
+**The cost.** One more round trip and a sync at each node, in that command.

@@ -25,21 +25,28 @@ use crate::holding::{lookup, metric};
 
 const DEMO: [&str; 2] = ["demo", ""];
 
-async fn connect(node: &NodeInfo) -> Connection {
+/// Sends a `Hello`, with what follows it in its frame.
+async fn greet(node: &NodeInfo, rest: impl serde::Serialize) -> (Connection, Reply) {
     let mut socket = TcpStream::connect(&node.endpoint).await.unwrap();
     let preface = Preface { version: wire::VERSION, is_encrypted: false, partition: Partition(0) };
     socket.write_all(&preface.encode()).await.unwrap();
     let mut connection = Connection::over(socket);
-    connection
-        .send(&(
-            Head::of(1),
-            Request::Hello(None),
-            quorate_protocol::ClockName(!quorate_transport::clock_name().0),
-        ))
-        .await
-        .unwrap();
-    connection.inbox.next::<(u64, Reply)>().await.unwrap();
-    connection
+    connection.send(&(Head::of(1), Request::Hello(None), rest)).await.unwrap();
+    let (_, reply) = connection.inbox.next::<(u64, Reply)>().await.unwrap();
+    (connection, reply)
+}
+
+/// Connects as a gateway on another machine.
+async fn connect(node: &NodeInfo) -> Connection {
+    greet(node, quorate_protocol::ClockName(!quorate_transport::clock_name().0)).await.0
+}
+
+/// Bug 1400.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_does_not_name_its_clock_is_refused() {
+    let running = Running::start(|_| {}).await;
+    let (_, reply) = greet(&running.nodes[0], ()).await;
+    assert!(matches!(reply, Reply::Refusal(_, why) if why.contains("Upgrade the older one")));
 }
 
 /// The cut-off node still has the group in memory, and is still one of its lease regions.

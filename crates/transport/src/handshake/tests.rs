@@ -359,3 +359,70 @@ fn a_certificate_is_good_from_1970_names_its_authoritys_key_and_tells_its_expiry
         assert_eq!(left.as_secs().div_ceil(24 * 3600), u64::from(days));
     }
 }
+
+/// A member whose map is at this version.
+fn member_at(cluster_version: u32) -> Arc<Transport> {
+    let member = Member { id: ID, name: "new".into(), address: String::new(), role: Role::Active };
+    let members = quorate_protocol::Quorum::ONE.each(|_| vec![member.clone()]);
+    let map = ClusterMap { cluster_version, ..ClusterMap::new(members, 1, Default::default()) };
+    let peers = Some(Peers::new(Directory::new(map), Default::default()));
+    Arc::new(Transport { peers, ..transport(CLUSTER, "new", None) })
+}
+
+fn old_identity(is_member: bool) -> Identity {
+    let membership = is_member.then(|| MemberInfo { cluster: 0, id: ID, arrival: Arrival::default() });
+    Identity { membership, ..transport(CLUSTER, "old", None).me }
+}
+
+/// Answers as a node of `b299f29f` does that offers the versions from `oldest` on. Returns its address, and what it has let in.
+async fn last_release(oldest: u32, is_member: bool) -> (String, mpsc::UnboundedReceiver<Purpose>) {
+    let (listener, (admit, admitted)) =
+        (TcpListener::bind("127.0.0.1:0").await.unwrap(), mpsc::unbounded_channel());
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        loop {
+            let mut connection = Connection::over(listener.accept().await.unwrap().0);
+            let hello: Hello = connection.inbox.next().await.unwrap();
+            let mut answer: Answer = Err("no version in common".into());
+            if (oldest..=13).any(|version| hello.versions.contains(&version)) {
+                _ = admit.send(hello.purpose);
+                answer = Ok(Welcome { from: old_identity(is_member), verdict: None, your_arrival: None });
+            }
+            connection.send(&answer).await.unwrap();
+        }
+    });
+    (address, admitted)
+}
+
+#[tokio::test]
+async fn a_newcomer_does_not_ask_to_join_a_cluster_that_runs_at_version_12() {
+    let (newcomer, join) = (Arc::new(transport(CLUSTER, "new", None)), Purpose::Join { region: ID.region });
+    // A node with an empty disk offers version 12 too, whatever its cluster is at.
+    for (oldest, is_member, is_asked) in [(12, true, false), (13, true, true), (12, false, true)] {
+        let (address, mut admitted) = last_release(oldest, is_member).await;
+        let refusal = newcomer.dial_address(&address, None, join.clone()).await.err();
+        assert_eq!(
+            refusal.is_some_and(|why| why.to_string().contains("old still runs at version 12")),
+            !is_asked
+        );
+        assert_eq!(std::iter::from_fn(|| admitted.try_recv().ok()).any(|it| it == join), is_asked);
+    }
+}
+
+#[tokio::test]
+async fn a_member_and_a_node_that_runs_at_version_12_connect_in_neither_direction() {
+    for version in [12, 13] {
+        let (member, (address, _)) = (member_at(version), last_release(version, true).await);
+        let call = member.greet(TcpStream::connect(address).await.unwrap(), None, Purpose::Control).await;
+        assert_eq!(call.is_ok(), version == 13);
+        let hello = Hello {
+            preamble: PREAMBLE,
+            versions: version..=13,
+            cluster: member.shape.clone(),
+            from: old_identity(true),
+            to: None,
+            purpose: Purpose::Control,
+        };
+        assert_eq!(member.check(&postcard::to_stdvec(&hello).unwrap()).is_ok(), version == 13);
+    }
+}
