@@ -79,6 +79,8 @@ lint: lint-rust lint-scripts lint-js lint-go
 
 lint-rust:
 	cargo fmt --all --check
+	@# A gateway uses no part of a node.
+	cargo tree --locked -p quorate-gateway | awk '/quorate-(api|node|worker|storage) |rocksdb/ { print; found = 1 } END { exit found || !NR }'
 	cargo fmt --manifest-path fuzz/Cargo.toml --check
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 	@# A check links nothing, so naming any folder for RocksDB saves compiling it again.

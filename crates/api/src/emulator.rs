@@ -16,8 +16,10 @@ use http::StatusCode;
 use http::header::{ACCEPT, ORIGIN};
 use prost::Message;
 use quorate_admission::Priority;
+use quorate_call::{Library, Method};
 use quorate_entity::{group_of, keys_of, pb};
 use quorate_node::Node;
+use quorate_port::Caller;
 use quorate_protocol::{Disk, GroupId, Partition, Slot};
 use quorate_storage::{Reach, Store};
 use quorate_worker::PerWorker;
@@ -26,7 +28,7 @@ use tokio::sync::Mutex;
 use tonic::Status;
 
 use crate::admin::Refusal;
-use crate::datastore::{Caller, Datastore, Library, Method};
+use crate::datastore::Datastore;
 
 const COMMITS_AT_ONCE: usize = 4;
 const KEYS_PER_COMMIT: usize = 100;

@@ -8,7 +8,7 @@ use axum::routing::get;
 use http::StatusCode;
 use quorate_node::Node;
 
-use crate::auth::Guard;
+use crate::auth::{Guard, readiness};
 
 pub fn routes(node: Arc<Node>, guard: Guard) -> Router {
     Router::new()
@@ -23,7 +23,7 @@ pub fn routes(node: Arc<Node>, guard: Guard) -> Router {
 }
 
 async fn ready(node: &Node, guard: &Guard) -> (StatusCode, String) {
-    match guard.readiness(node).await {
+    match readiness(guard, node).await {
         Ok(()) => (StatusCode::OK, "ready\n".into()),
         Err(why) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {why}\n")),
     }

@@ -14,9 +14,6 @@ use quorate_node::{
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::{ServerConfig, crypto};
 
-/// The first byte of a TLS handshake.
-pub const OPENING: u8 = 0x16;
-pub const HTTP2: &[u8] = b"h2";
 /// How long before a certificate expires the node begins to say so.
 const NOTICE: Duration = Duration::from_secs(60 * DAY_SECONDS);
 const DAY_SECONDS: u64 = 24 * 60 * 60;
@@ -88,6 +85,6 @@ fn configure(files: &ClientSecurity) -> Result<(ServerConfig, SystemTime), Box<d
         )?;
     config.ignore_client_order = true;
     // A proxy offers both, and only HTTP/2 can carry gRPC.
-    config.alpn_protocols = vec![HTTP2.into(), b"http/1.1".into()];
+    config.alpn_protocols = vec![quorate_port::ALPN_HTTP2.into(), b"http/1.1".into()];
     Ok((config, earliest_expiry(&chain)?))
 }

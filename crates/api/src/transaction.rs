@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+pub use quorate_call::token::unguessable;
 use quorate_entity::Outcome;
 use quorate_route::{Error, SnapshotId};
 pub use quorate_txn::{Handle, TxnStatus};
@@ -28,8 +29,3 @@ const _: () = assert!(size_of::<Held>() <= 48 && 16 + size_of::<Mutex<()>>() <= 
 
 /// A referral on its way, and then what the fence has made of it.
 pub type Referral = AbortOnDropHandle<Result<Outcome, Error>>;
-
-/// Sixteen bytes from a generator that is fit for secrets.
-pub fn unguessable() -> [u8; 16] {
-    rand::random()
-}

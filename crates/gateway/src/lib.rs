@@ -62,7 +62,7 @@ async fn serve(options: Options, stop: impl Future<Output = ()>) -> Result<()> {
         }
     };
     tokio::select! {
-        () = quorate_api::accept_clients(listener, stopped, |it| threads.hand_over(it)) => {
+        () = quorate_port::accept_clients(listener, stopped, |it| threads.hand_over(it)) => {
             gateway.calls.note_stop();
             Ok(())
         }

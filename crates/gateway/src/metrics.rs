@@ -34,8 +34,8 @@ pub fn scrape(nodes: impl Iterator<Item = (String, bool)>) -> prometheus::Result
     registry.register(Box::new(healthy))?;
     let help = "Background tasks that have been failing for 10 s. The log names them.";
     let failing = prometheus::IntGauge::new("quorate_failing_background_tasks", help)?;
-    failing.set(quorate_worker::chores::lasting_failures().len() as i64);
+    failing.set(quorate_turn::chores::lasting_failures().len() as i64);
     registry.register(Box::new(failing))?;
-    quorate_api::flush_metrics();
+    quorate_port::metrics::flush();
     prometheus::TextEncoder::new().encode_to_string(&[prometheus::gather(), registry.gather()].concat())
 }

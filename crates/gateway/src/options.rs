@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use quorate_api::Listener;
+use quorate_port::Listener;
 
 /// How a gateway is set up.
 #[derive(Clone, Debug, clap::Args)]

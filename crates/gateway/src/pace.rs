@@ -5,7 +5,7 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::time::Duration;
 
-use quorate_worker::batch_window::{self, ramp};
+use quorate_turn::batch_window::{self, ramp};
 
 /// The window grows to its full length over these numbers of calls a second, or while the thread becomes this busy. Each
 /// call waits for it twice, so a thread that has time to spare does without.

@@ -13,8 +13,11 @@ use http::header::{CONTENT_TYPE, HOST, ORIGIN};
 use http::request::Parts;
 use http::uri::Authority;
 use http::{HeaderValue, Method, Request, Response};
-use quorate_api::wire::Foreign;
-use quorate_api::{API_PREFIX, Backend, Call, Changes, Guard, Message, PROTOBUF, Pass, Stopwatch, is_grpc};
+use quorate_call::wire::Foreign;
+use quorate_call::{Changes, Message};
+use quorate_port::{
+    API_PREFIX, Backend, Call, PROTOBUF, guard::Guard, guard::NoTokens, is_grpc, metrics::Stopwatch,
+};
 use tonic::Status;
 
 use crate::calls::Calls;
@@ -28,7 +31,7 @@ pub struct Gateway {
     pub pace: Pace,
     /// The thread is full, and another is not.
     pub must_shed: Cell<bool>,
-    guard: Guard,
+    guard: Guard<NoTokens>,
 }
 
 impl Gateway {
@@ -73,11 +76,13 @@ impl Gateway {
 }
 
 impl Backend for Gateway {
+    type Keeper = NoTokens;
+
     const ROUTES_FOREIGN_CALLS: bool = true;
     const FOLLOWS_ANSWERS: bool = true;
     const KEEPS_WATCHED_KEYS: bool = true;
 
-    fn guard(&self) -> &Guard {
+    fn guard(&self) -> &Guard<NoTokens> {
         &self.guard
     }
 
@@ -94,10 +99,10 @@ impl Backend for Gateway {
     }
 
     fn out_of_time(&self) -> Status {
-        quorate_api::failed_harmlessly(self.cluster.unavailable(false))
+        quorate_call::failed_harmlessly(self.cluster.unavailable(false))
     }
 
-    async fn call(&self, call: Call<'_>) -> Result<Message, Status> {
+    async fn call(&self, call: Call<'_, NoTokens>) -> Result<Message, Status> {
         let Call { method, caller, request, deadline, delivery, .. } = call;
         let (watch, began) = (Stopwatch::start(method.into()), Instant::now());
         let answer = self.calls.call(&self.cluster, method, caller, delivery, request, deadline).await;
@@ -105,11 +110,11 @@ impl Backend for Gateway {
         watch.stop(answer)
     }
 
-    fn watch(&self, request: Bytes, _: Option<Pass>) -> Changes {
+    fn watch(&self, request: Bytes, _: Option<NoTokens>) -> Changes {
         self.cluster.clone().watch(request)
     }
 
-    async fn route(&self, request: Request<Body>) -> Result<Response<Body>, Status> {
+    async fn route(&self, request: Request<Body>, _: Option<NoTokens>) -> Result<Response<Body>, Status> {
         match request.uri().path() {
             "/livez" => Ok("alive\n".into_response()),
             "/readyz" => match self.readiness() {

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use quorate_api::Accepted;
-use quorate_worker::{batch_window, thread_time};
+use quorate_port::Accepted;
+use quorate_turn::batch_window;
+use quorate_turn::cpu::thread_time;
 use tokio::runtime::{Builder, LocalOptions, LocalRuntime};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::{JoinSet, spawn_local};
@@ -71,7 +72,7 @@ impl Threads {
         gateway: Rc<Gateway>,
         mut arriving: UnboundedReceiver<Accepted>,
     ) {
-        spawn_local(quorate_worker::attention::keep_watch());
+        spawn_local(quorate_turn::attention::keep_watch());
         let (mut connections, mut tick) = (JoinSet::new(), interval(MEASURE_EVERY));
         tick.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut last, mut unready, mut busy) = ((Instant::now(), thread_time()), Instant::now(), 0.0);
@@ -84,7 +85,7 @@ impl Threads {
                     let elapsed = (last.0 - then).max(MEASURE_EVERY);
                     busy = (busy + (last.1 - worked).div_duration_f64(elapsed)) / 2.0;
                     gateway.pace.adjust(elapsed, busy);
-                    quorate_api::flush_metrics();
+                    quorate_port::metrics::flush();
                     if gateway.cluster.readiness().is_err() {
                         unready = last.0;
                     }

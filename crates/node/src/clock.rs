@@ -347,7 +347,7 @@ impl Clock {
                 let (store, times) =
                     (store.clone(), postcard::to_stdvec(&[wall, running]).expect("a vector grows"));
                 let stored = disk::on_storing_thread(move || store.set_local(STORED_AS, &times)).await;
-                quorate_storage::chores::note("saving the time", stored);
+                quorate_turn::chores::note("saving the time", stored);
                 due = running + STORE_EVERY_US;
             }
             tokio::time::sleep(LOOK_EVERY).await;

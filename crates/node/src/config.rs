@@ -309,7 +309,8 @@ impl Config {
 
     /// The node's memory: `memory_mib`, or else its part of the machine's or the cgroup's.
     pub fn memory(&self) -> quorate_admission::Memory {
-        let mib = self.memory_mib.unwrap_or_else(|| crate::memory::available_mib() / self.nodes_on_machine);
+        let mib =
+            self.memory_mib.unwrap_or_else(|| quorate_turn::memory::available_mib() / self.nodes_on_machine);
         quorate_admission::Memory { mib }
     }
 

@@ -25,16 +25,6 @@ mod stalled;
 mod standalone;
 mod start;
 
-pub use backup::{BackupOrder, BackupStatus, Backups, IN_DOUBT, RunningBackup};
-pub use config::{ClientSecurity, ClusterConfig, Config, ConfigError, Founder};
-pub use disk::{Space, has_any_store, outwait_disk, restore_store};
-pub use error::{Refused, Standby, StartError, Waiting};
-pub use membership::{
-    Created, Membership, Provenance, Upgrade, Versions, await_vacancy, create_cluster, prepare_move,
-};
-pub use memory::available_mib;
-pub use node::Node;
-pub use peer_rpc::Service;
 pub use quorate_cluster::{
     ClusterMap, Command, Damage, ID_COUNTER_GROUP, LostShard, MapVersion, Member, Place, Progress, Role,
     SYSTEM_GROUP, Share,
@@ -44,8 +34,18 @@ pub use quorate_route::{Error, STOPPED, WRITE_LIFE};
 pub use quorate_storage::unprivileged_owner;
 pub use quorate_transport::{
     TlsFiles, check_certificate, check_certificate_request, clean_token, create_authority, earliest_expiry,
-    issue_certificate, issue_certificate_for_clients, parse_certificates, parse_private_key, read_backlog,
-    read_silence, read_text,
+    issue_certificate, issue_certificate_for_clients, parse_certificates, parse_private_key, read_text,
 };
+pub use quorate_turn::memory::available_mib;
+
+pub use backup::{BackupOrder, BackupStatus, Backups, IN_DOUBT, RunningBackup};
+pub use config::{ClientSecurity, ClusterConfig, Config, ConfigError, Founder};
+pub use disk::{Space, has_any_store, outwait_disk, restore_store};
+pub use error::{Refused, Standby, StartError, Waiting};
+pub use membership::{
+    Created, Membership, Provenance, Upgrade, Versions, await_vacancy, create_cluster, prepare_move,
+};
+pub use node::Node;
+pub use peer_rpc::Service;
 pub use router::{Cut, Gathered, PageSize, RECENT_MICROS, Router, Watch, WatchError};
-pub use start::{check_folder, control_runtime, listen};
+pub use start::{check_folder, control_runtime};

@@ -1,7 +1,6 @@
-//! How much memory this process may use, and how much of that goes to caches.
+//! How much of this process's memory goes to caches.
 
 use std::fs::read_to_string;
-use std::path::Path;
 use std::sync::Weak;
 use std::time::Duration;
 
@@ -12,14 +11,6 @@ const TIGHT: [f64; 2] = [0.5, 0.7];
 /// The share of its full size that the cache always keeps. Nothing gets done without the tables' indexes.
 const LEAST_CACHE: f64 = 0.2;
 const LOOK_EVERY: Duration = Duration::from_millis(250);
-
-/// What a machine that does not say is taken to have.
-const USUAL_KIB: usize = 4 << 20;
-
-/// The machine's memory in MiB, or the lowest limit of the cgroups around this process.
-pub fn available_mib() -> usize {
-    available_in(Path::new("/")) >> 20
-}
 
 /// The store's cache in a node with so much memory. The kernel caches tables in what is left.
 pub fn cache_mib(memory_mib: usize) -> usize {
@@ -38,7 +29,7 @@ pub async fn keep_within(memory_mib: usize, cache_mib: usize, store: Weak<Store>
         tokio::time::sleep(LOOK_EVERY).await;
         let Some(store) = store.upgrade() else { return };
         let status = read_to_string("/proc/self/status");
-        if let Some(status) = quorate_storage::chores::note("measuring this node's memory", status) {
+        if let Some(status) = quorate_turn::chores::note("measuring this node's memory", status) {
             store.resize_cache(affordable_mib(memory_mib, cache_mib, own_mib(&status).unwrap_or(0)) << 20);
         }
     }
@@ -52,25 +43,6 @@ fn own_mib(status: &str) -> Option<usize> {
 fn affordable_mib(memory_mib: usize, cache_mib: usize, taken_mib: usize) -> usize {
     let ease = (TIGHT[1] - taken_mib as f64 / memory_mib as f64) / (TIGHT[1] - TIGHT[0]);
     (cache_mib as f64 * (LEAST_CACHE + (1.0 - LEAST_CACHE) * ease.clamp(0.0, 1.0))).ceil() as usize
-}
-
-fn available_in(root: &Path) -> usize {
-    let number = |text: &str| text.split_whitespace().next()?.parse::<usize>().ok();
-    let [machine, groups] =
-        ["proc/meminfo", "proc/self/cgroup"].map(|it| read_to_string(root.join(it)).unwrap_or_default());
-    let mut bytes = machine.strip_prefix("MemTotal:").and_then(number).unwrap_or(USUAL_KIB) << 10;
-    for (marker, folder, file) in [
-        (":memory:/", "memory", "memory.limit_in_bytes"),
-        ("0::/", "", "memory.max"),
-        ("0::/", "", "memory.high"),
-    ] {
-        let own = groups.lines().find_map(|line| line.split_once(marker));
-        for group in own.into_iter().flat_map(|(_, path)| Path::new(path).ancestors()) {
-            let limit = read_to_string(root.join("sys/fs/cgroup").join(folder).join(group).join(file));
-            bytes = bytes.min(limit.ok().and_then(|it| number(&it)).unwrap_or(bytes));
-        }
-    }
-    bytes
 }
 
 #[cfg(test)]
@@ -91,22 +63,5 @@ mod tests {
             [0, 500, 601, 700, 2000].map(|taken| affordable_mib(1000, 125, taken)),
             [125, 125, 75, 25, 25]
         );
-    }
-
-    #[test]
-    fn the_lowest_limit_around_the_process_counts() {
-        let root = tempfile::tempdir().unwrap();
-        let after = |path: &str, text: &str| {
-            std::fs::create_dir_all(root.path().join(path).parent().unwrap()).unwrap();
-            std::fs::write(root.path().join(path), text).unwrap();
-            available_in(root.path())
-        };
-        assert_eq!(available_in(root.path()), USUAL_KIB << 10);
-        assert_eq!(after("proc/meminfo", "MemTotal:   8 kB\nMemFree: 1 kB\n"), 8192);
-        assert_eq!(after("proc/self/cgroup", "4:memory:/docker/1\n0::/slice/service\n"), 8192);
-        assert_eq!(after("sys/fs/cgroup/slice/service/memory.max", "max\n"), 8192);
-        assert_eq!(after("sys/fs/cgroup/slice/memory.max", "5000\n"), 5000);
-        assert_eq!(after("sys/fs/cgroup/slice/service/memory.high", "4500\n"), 4500);
-        assert_eq!(after("sys/fs/cgroup/memory/memory.limit_in_bytes", "4000\n"), 4000);
     }
 }

@@ -1,7 +1,6 @@
 //! Starting a node: finding out who it is and what its disk is worth, and setting it going.
 
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,10 +8,9 @@ use quorate_cluster::{ClusterMap, Directory};
 use quorate_protocol::{NodeId, Quorum};
 use quorate_storage::{IDENTITY, Store};
 use quorate_transport::handshake::Transport;
-use quorate_transport::identity;
 use quorate_transport::peers::Peers;
+use quorate_transport::{identity, listen, outwait};
 use quorate_worker::{Counter, Workers};
-use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::clock::Clock;
@@ -21,15 +19,13 @@ use crate::reachability::Reachability;
 use crate::stalled::Stalls;
 use crate::{ClusterConfig, Config, Membership, Node, Refused, Router, StartError, Waiting, disk, notices};
 
+const POLL_EVERY: Duration = Duration::from_millis(10);
 /// The name under which a store records which node it belongs to.
 const OWNER: &str = "owner";
 /// The most threads for the control plane's work that may block. Clients' requests never use these threads.
 const BLOCKING_THREADS: usize = 32;
 const MAX_WAIT_FOR_CLOCKS: Duration = Duration::from_secs(2);
 const MAX_WAIT_FOR_VERDICTS: Duration = Duration::from_secs(2);
-/// How long the process before this one may still hold the ports and the counter. A graceful stop takes no longer.
-const MAX_WAIT_FOR_PREDECESSOR: Duration = Duration::from_secs(6);
-const POLL_EVERY: Duration = Duration::from_millis(10);
 const RETRY_EVERY: Duration = Duration::from_millis(500);
 
 /// The runtime of the control plane, on which a node must be started. It has one thread.
@@ -40,7 +36,7 @@ pub fn control_runtime() -> io::Result<Runtime> {
 }
 
 pub(crate) fn note_accepting(ending: Result<(), &std::io::Error>) {
-    quorate_storage::chores::note("accepting peers", ending);
+    quorate_turn::chores::note("accepting peers", ending);
 }
 
 impl Node {
@@ -230,31 +226,6 @@ async fn lock_counter(config: &Config, waiting: &Waiting) -> io::Result<Counter>
                 tokio::time::sleep(RETRY_EVERY).await;
             }
             result => return result.inspect(|_| _ = waiting.send_replace(None)),
-        }
-    }
-}
-
-/// Listens at an address, with a backlog that is long enough for a whole region to connect at once.
-pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let listener = outwait(|| {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        socket.listen(4096)
-    });
-    listener.map_err(|error| io::Error::other(format!("{address}: {error}")))
-}
-
-/// Takes something that the process before this one may hold for a moment longer.
-fn outwait<T>(take: impl Fn() -> io::Result<T>) -> io::Result<T> {
-    let began = Instant::now();
-    let is_held = |error: &io::Error| matches!(error.kind(), ErrorKind::AddrInUse | ErrorKind::ResourceBusy);
-    loop {
-        match take() {
-            Err(error) if is_held(&error) && began.elapsed() < MAX_WAIT_FOR_PREDECESSOR => {
-                std::thread::sleep(POLL_EVERY)
-            }
-            result => return result,
         }
     }
 }

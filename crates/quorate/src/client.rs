@@ -170,10 +170,10 @@ impl Client {
     ) -> Result<T> {
         quorate_entity::Scope::new(project, "")?;
         let path = format!("/v1/projects/{project}:{method}");
-        let response = self.send(Method::POST, &path, quorate_api::PROTOBUF, request.encode_to_vec())?;
+        let response = self.send(Method::POST, &path, quorate_port::PROTOBUF, request.encode_to_vec())?;
         self.has_answered.store(true, Relaxed);
         if !response.status().is_success() {
-            bail!(<quorate_api::RpcStatus as prost::Message>::decode(&response.body()[..])?);
+            bail!(<quorate_port::RpcStatus as prost::Message>::decode(&response.body()[..])?);
         }
         T::decode(&response.body()[..]).context("cannot read the node's answer")
     }
@@ -239,7 +239,7 @@ impl Client {
 
     /// A node that has never answered is more likely a wrong address, and is not asked again.
     fn may_pass(&self, error: &anyhow::Error) -> bool {
-        match error.downcast_ref::<quorate_api::RpcStatus>() {
+        match error.downcast_ref::<quorate_port::RpcStatus>() {
             Some(status) => status.may_pass(),
             None => self.has_answered.load(Relaxed),
         }
@@ -270,7 +270,7 @@ impl Client {
 
 /// Whether a node has answered `ABORTED`.
 pub fn is_aborted(error: &anyhow::Error) -> bool {
-    error.downcast_ref().is_some_and(quorate_api::RpcStatus::is_aborted)
+    error.downcast_ref().is_some_and(quorate_port::RpcStatus::is_aborted)
 }
 
 /// Makes a call again while it is aborted, for as long as [`Client::insist`] would.

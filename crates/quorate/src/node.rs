@@ -12,8 +12,9 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use anyhow::{Context, Result, anyhow};
 use nix::sys::signal::{SigSet, Signal};
-use quorate_api::{Listener, Protection, Security};
+use quorate_api::{Protection, Security};
 use quorate_node::{Config, Node, Refused, Standby, StartError, Waiting};
+use quorate_port::Listener;
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;

@@ -6,9 +6,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use quorate_api::{Listener, Security};
+use quorate_api::Security;
 use quorate_lab::{DEFAULT_SERVE_DIR, Served};
 use quorate_node::{ClientSecurity, Config};
+use quorate_port::Listener;
 
 use crate::output::print;
 

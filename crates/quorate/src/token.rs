@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use quorate_api::admin::{ChangedToken, ListedToken, NewToken, SILENT_NODES};
-use quorate_api::{Access, Grant, Hash};
+use quorate_call::{Access, Grant, Hash};
 use serde_json::json;
 
 use crate::client::Target;

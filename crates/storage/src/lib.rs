@@ -15,7 +15,6 @@
 mod bases;
 mod cached;
 mod checkpoint;
-pub mod chores;
 mod damage;
 mod diverged;
 mod engine;

@@ -16,6 +16,7 @@ mod congestion;
 pub mod frame;
 pub mod handshake;
 pub mod identity;
+mod listen;
 mod options;
 pub mod peers;
 mod pem;
@@ -36,6 +37,7 @@ pub use cert::{
     check_certificate_request, create_authority, earliest_expiry, issue_certificate,
     issue_certificate_for_clients,
 };
+pub use listen::{listen, outwait};
 pub use options::{Congestion, Copies, Options, Shape, TlsFiles, check_address, check_name};
 pub use pem::{parse_certificates, parse_private_key};
 pub use readings::{Reading, Readings};

@@ -8,7 +8,7 @@ use futures_util::future::LocalBoxFuture;
 use quorate_admission::{Class, Limit, Priority, Rejected, Request};
 use quorate_entity::Outcome;
 use quorate_protocol::{Answer, GroupId, Partition, RegionId, Tenant, TxnId};
-use quorate_route::WriteLife;
+use quorate_route::{FREE_GROUPS, WriteLife};
 use quorate_transport::deadline_by_boot_clock;
 use tokio::time::sleep;
 
@@ -27,8 +27,6 @@ const REFUSE_AFTER: Duration = Duration::from_millis(150);
 
 /// What all replicas together spend on one byte of a large commit: sending, logging, flushing and compacting it.
 const NANOS_PER_BYTE: u64 = 200;
-/// A commit over more groups than this is charged to its project, at what each costs all replicas together.
-pub const FREE_GROUPS: usize = 16;
 /// What all replicas together spend on one group of a commit that has many.
 const MICROS_PER_GROUP: u64 = 2000;
 /// Each small commit pays for this much of a large one, so that a busy project's few large writes never wait.

@@ -19,14 +19,10 @@
 
 #![warn(missing_docs)]
 
-mod admission;
-pub mod attention;
 mod barrier;
-pub mod batch_window;
 mod close;
 mod commit;
 mod counter;
-mod cpu;
 mod driver;
 mod earlier;
 mod evaluate;
@@ -59,10 +55,15 @@ mod worker;
 mod workers;
 
 pub use admission::{Admission, Permit, count_refusal, in_own_task};
-pub use close::UNWRITTEN;
-pub use commit::FREE_GROUPS;
-pub use counter::{Counter, Verdict, file_identity};
 pub use cpu::thread_time;
+pub use quorate_route::{
+    AttemptError, CommitRequest, Consistency, ReadRequest, ReadResult, SnapshotId, SnapshotUse,
+};
+pub use quorate_transport::{boot_clock, uptime};
+use quorate_turn::{admission, attention, batch_window, cpu};
+
+pub use close::UNWRITTEN;
+pub use counter::{Counter, Verdict, file_identity};
 pub use driver::Driver;
 pub use evaluate::LARGE_REPLY;
 pub use failure::Failure;
@@ -71,11 +72,6 @@ pub use intents::{Debt, Debts};
 pub use mailbox::PerWorker;
 pub use owners::Owners;
 pub use pool::Pool;
-pub use quorate_route::{
-    AttemptError, CommitRequest, Consistency, ReadRequest, ReadResult, SnapshotId, SnapshotUse,
-};
-pub use quorate_storage::chores;
-pub use quorate_transport::{boot_clock, uptime};
 pub use shared::Options;
 pub use spread::RESTLESS_VARIABLE;
 pub use survey::{Finding, Survey, SurveyRequest};

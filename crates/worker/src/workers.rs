@@ -218,7 +218,7 @@ impl Workers {
 /// Does for the admission classes of the whole node what each worker does for its own. It also measures the cores,
 /// and notices if the store has failed.
 async fn tend_shared_classes(shared: Arc<Shared>) {
-    let (cell, mut meter) = (&shared.admission, CpuMeter::new());
+    let (cell, mut meter) = (&shared.admission, CpuMeter::default());
     let [mut adjusted, mut measured] = [Instant::now(); 2];
     loop {
         let is_in_use = cell.publish_marks() || cell.look(|controller| controller.has_waiters());

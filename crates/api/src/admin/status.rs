@@ -260,7 +260,7 @@ pub async fn of_node(node: &Arc<Node>) -> NodeStatus {
         disk_free_bytes: node.disk_space().await.map(|space| space.free),
         indexes,
         calls: Calls::so_far(),
-        failing: Some(quorate_storage::chores::lasting_failures()),
+        failing: Some(quorate_turn::chores::lasting_failures()),
         unheard: Some(unheard(node, &report)),
         hot: report.hot.iter().filter(|it| it.leader == node.id().region).map(|it| hot(node, it)).collect(),
     }

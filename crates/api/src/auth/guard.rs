@@ -1,205 +1,81 @@
-//! Decides, from its head alone, whether a request may go any further.
+//! How the client port's guard asks this node about tokens.
 
-use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Instant;
 
-use base64::Engine;
-use base64::prelude::BASE64_STANDARD;
-use http::Uri;
-use http::header::{HOST, ORIGIN};
+use axum::body::Body;
 use http::request::Parts;
-use http::uri::Authority;
+use http::{Request, Response};
+use quorate_call::{Grant, Hash};
 use quorate_node::Node;
+use quorate_port::dispatch::MAX_CALL_TIME;
 use tonic::Status;
 
-use super::{Access, Hash, Keeper, Pass, unauthenticated};
+use super::keeper::Keeper;
+use super::pass::Pass;
 use crate::admin::{REVOKE, VOUCH};
 use crate::console;
-use crate::fields::Fields;
 
 /// How a connection's requests are checked.
-#[derive(Clone)]
-pub enum Guard {
-    /// Every request must show a token, which this keeper judges.
-    Tokens(Arc<Keeper>),
-    /// A connection without TLS to a node that takes tokens. It may only ask about health.
-    Unencrypted,
-    /// The node takes no tokens, so only the host name that a request uses gives a foreign web page away. These names
-    /// are the node's own.
-    Open(Arc<[String]>),
-}
+pub type Guard = quorate_port::guard::Guard<Keeper>;
 
-impl Guard {
-    /// The guard of connections that do not use TLS.
-    pub fn in_the_clear(&self) -> &Guard {
-        if matches!(self, Guard::Tokens(_)) { &Guard::Unencrypted } else { self }
+impl quorate_port::guard::Keeper for Keeper {
+    type Pass = Pass;
+
+    async fn pass(self: &Arc<Self>, hash: Hash) -> Result<Pass, Status> {
+        Pass::of(self, hash).await
     }
 
-    /// The keeper of the tokens, if this connection may show any.
-    pub fn keeper(&self) -> Option<Arc<Keeper>> {
-        if let Guard::Tokens(keeper) = self { Some(keeper.clone()) } else { None }
-    }
-
-    /// Whether the node is ready and can judge tokens; otherwise why not.
-    pub async fn readiness(&self, node: &Node) -> Result<(), String> {
-        node.membership().readiness().await?;
-        match self {
-            Guard::Tokens(keeper) if !keeper.is_confirmed() => {
-                Err("no majority of the regions has confirmed this node's list of tokens".into())
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// The token of a gRPC call. `None` may do anything: there are no tokens. The result does not borrow the headers,
-    /// which may be large, and need not be kept while it waits.
-    pub fn for_grpc<F: Fields>(
-        &self,
-        headers: &F,
-    ) -> impl Future<Output = Result<Option<Pass>, Status>> + use<'_, F> {
-        let shown = self.shown(headers, false);
-        async move {
-            let Some((keeper, hash)) = shown? else { return Ok(None) };
-            Pass::of(keeper, hash).await.map(Some)
-        }
-    }
-
-    /// The token of a Datastore call over plain HTTP.
-    pub async fn for_rest(&self, head: &Parts) -> Result<Option<Pass>, Status> {
-        // A browser's POST always names a host and an origin, so a call with neither is a program's.
-        if head.uri.authority().is_some()
-            || head.headers.contains_key(HOST)
-            || head.headers.contains_key(ORIGIN)
-        {
-            self.refuse_other_sites(head)?;
-        }
-        // The console's data browser has only the browser's password. Its origin has just been found to be ours.
-        let is_query = [":runQuery", ":runAggregationQuery"].iter().any(|it| head.uri.path().ends_with(it));
-        let Some((keeper, hash)) =
-            self.shown(&head.headers, is_query && head.headers.contains_key(ORIGIN))?
-        else {
-            return Ok(None);
-        };
-        Pass::of(keeper, hash).await.map(Some)
-    }
-
-    /// Any other request. A path needs the most unless it is named here, so a new one is never open by mistake.
-    pub async fn for_route(&self, head: &Parts) -> Result<Option<Pass>, Status> {
-        let access = if head.uri.path() == "/metrics" { Access::Read } else { Access::Admin };
-        self.refuse_other_sites(head)?;
-        let pass = match self.shown(&head.headers, true)? {
-            Some((keeper, hash)) if head.uri.path() == VOUCH => Pass::for_vouching(keeper, hash).await?,
-            Some((keeper, hash)) => Pass::of(keeper, hash).await?,
-            None => return Ok(None),
-        };
-        pass.grant.check(access, None)?;
-        Ok(Some(pass))
-    }
-
-    /// Whether such a request needs a confirmed list of tokens, as all do that are not named here. The exceptions show
-    /// no data, and are wanted most when there is no majority: the cluster's health, and the means to revoke a token.
-    pub fn needs_majority(head: &Parts) -> bool {
-        match head.uri.path() {
-            REVOKE | VOUCH => false,
-            "/metrics" | "/admin/status" | "/admin/tokens" => !head.method.is_safe(),
-            path => !console::is_file(path),
-        }
-    }
-
-    /// The hash of the token that a request shows, and who judges it. `None` if there are no tokens.
-    fn shown(
-        &self,
-        headers: &impl Fields,
-        from_browser: bool,
-    ) -> Result<Option<(&Arc<Keeper>, Hash)>, Status> {
-        let keeper = match self {
-            Guard::Tokens(keeper) => keeper,
-            Guard::Unencrypted => {
-                return Err(Status::unauthenticated("this node needs TLS and a token. Nothing was done."));
-            }
-            Guard::Open(_) => return Ok(None),
-        };
-        let offered = headers.text("authorization").and_then(|value| value.split_once(' '));
-        let pair;
-        let secret = match offered {
-            Some((scheme, secret)) if scheme.eq_ignore_ascii_case("bearer") => secret.as_bytes(),
-            // A browser asks for a password, and sends it with all of the console's requests.
-            Some((scheme, encoded)) if from_browser && scheme.eq_ignore_ascii_case("basic") => {
-                pair = BASE64_STANDARD.decode(encoded).unwrap_or_default();
-                pair.rsplit(|&byte| byte == b':').next().unwrap_or_default()
-            }
-            _ => return Err(unauthenticated()),
-        };
-        Ok(Some((keeper, Hash::of(secret))))
-    }
-
-    /// A browser says which site's page a request comes from. It takes a page whose name was made to
-    /// resolve to this machine for one of ours, and then the name gives it away. With tokens, TLS does.
-    fn refuse_other_sites(&self, head: &Parts) -> Result<(), Status> {
-        let named = || head.headers.get(HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok());
-        let host = head.uri.authority().cloned().or_else(named);
-        let is_ours = |origin: Uri| {
-            let is_downgraded = matches!(self, Guard::Tokens(_)) && origin.scheme_str() != Some("https");
-            origin.authority().is_some() && origin.authority() == host.as_ref() && !is_downgraded
-        };
-        if head.headers.get(ORIGIN).is_some_and(|origin| !Uri::try_from(origin.as_bytes()).is_ok_and(is_ours))
-        {
-            return Err(Status::permission_denied(
-                "requests from other sites are refused. Nothing was done. Use this node's own address.",
-            ));
-        }
-        match self {
-            Guard::Open(names) if !host.is_some_and(|host| is_our_name(&host, names)) => {
-                Err(Status::permission_denied(
-                    "the request's Host is missing, or is not a name of this node. Nothing was done. Use the \
-                     node's address, or add the name to `client_hosts` in its configuration.",
-                ))
-            }
-            _ => Ok(()),
-        }
+    async fn pass_for_route(self: &Arc<Self>, hash: Hash, path: &str) -> Result<Pass, Status> {
+        if path == VOUCH { Pass::for_vouching(self, hash).await } else { Pass::of(self, hash).await }
     }
 }
 
-/// Whether the name is one of the configured `names`, or one that nobody on the internet can own.
-fn is_our_name(authority: &Authority, names: &[String]) -> bool {
-    let host = authority.host().to_ascii_lowercase();
-    let is_address = host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
-    let is_single_label =
-        !host.is_empty() && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
-    let is_listed = names.iter().any(|name| name.eq_ignore_ascii_case(&host));
-    !authority.as_str().contains('@')
-        && (is_address || is_single_label || is_listed || host.ends_with(".localhost"))
+impl quorate_port::guard::Pass for Pass {
+    fn grant(&self) -> &Grant {
+        &self.grant
+    }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_our_own_pages_get_through() {
-        let guard = Guard::Open(["quorate.example.com".to_owned()].into());
-        for (host, origin, allowed) in [
-            ("127.0.0.1:8081", None, true),
-            ("[::1]:8081", Some("http://[::1]:8081"), true),
-            ("localhost:8081", Some("http://localhost:8081"), true),
-            ("localhost:8081", Some("http://localhost:3000"), false),
-            ("127.0.0.1:8081", Some("https://example.com"), false),
-            ("127.0.0.1:8081", Some("null"), false),
-            ("example.com:8081", Some("http://example.com:8081"), false),
-            ("example.com:8081", None, false),
-            ("Quorate.Example.com:8081", None, true),
-            ("quorate.example.com.attacker.example", None, false),
-            ("a`b.attacker.example:8081", None, false),
-            ("attacker.example@127.0.0.1", None, false),
-            ("attacker.", None, false),
-            ("", None, false),
-        ] {
-            let request = http::Request::post("/admin/vouch").header(HOST, host);
-            let request = origin.into_iter().fold(request, |request, origin| request.header(ORIGIN, origin));
-            let (head, ()) = request.body(()).unwrap().into_parts();
-            assert_eq!(guard.refuse_other_sites(&head).is_ok(), allowed, "{host} {origin:?}");
+/// Whether the node is ready and can judge tokens; otherwise why not.
+pub async fn readiness(guard: &Guard, node: &Node) -> Result<(), String> {
+    node.membership().readiness().await?;
+    match guard {
+        Guard::Tokens(keeper) if !keeper.is_confirmed() => {
+            Err("no majority of the regions has confirmed this node's list of tokens".into())
         }
-        let (nameless, ()) = http::Request::get("/admin/status").body(()).unwrap().into_parts();
-        assert!(guard.refuse_other_sites(&nameless).is_err());
+        _ => Ok(()),
+    }
+}
+
+/// Has a request that is no Datastore call answered, if its token is still good.
+pub async fn guard_route<F: Future<Output = Result<Response<Body>, Status>>>(
+    request: Request<Body>,
+    pass: Option<Pass>,
+    answer: impl FnOnce(Request<Body>) -> F,
+) -> Result<Response<Body>, Status> {
+    let Some(pass) = pass else { return answer(request).await };
+    let (mut head, body) = request.into_parts();
+    let (needs_majority, deadline) = (needs_majority(&head), Instant::now() + MAX_CALL_TIME);
+    match needs_majority {
+        true => pass.confirm(deadline).await?,
+        false if head.uri.path() == VOUCH => pass.confirm_for_vouching(deadline).await?,
+        false => pass.confirm_unless_cut_off(deadline).await?,
+    }
+    head.extensions.insert(pass.clone());
+    tokio::select! {
+        response = answer(Request::from_parts(head, body)) => response,
+        // An order may wait a minute for a majority, and must not outlive its token meanwhile.
+        why = pass.lapsed(), if needs_majority => Err(why),
+    }
+}
+
+/// Whether such a request needs a confirmed list of tokens, as all do that are not named here. The exceptions show
+/// no data, and are wanted most when there is no majority: the cluster's health, and the means to revoke a token.
+fn needs_majority(head: &Parts) -> bool {
+    match head.uri.path() {
+        REVOKE | VOUCH => false,
+        "/metrics" | "/admin/status" | "/admin/tokens" => !head.method.is_safe(),
+        path => !console::is_file(path),
     }
 }

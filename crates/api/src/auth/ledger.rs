@@ -127,7 +127,7 @@ mod tests {
     use quorate_protocol::RegionId;
 
     use super::*;
-    use crate::Grant;
+    use quorate_call::Grant;
 
     #[test]
     fn a_retired_node_can_neither_grant_nor_revoke_a_token_for_good() {

@@ -12,12 +12,12 @@ mod sponsors;
 mod spread;
 mod stored_grant;
 mod tally;
-mod token;
+
+pub use quorate_call::token::{Access, Grant, Hash, unauthenticated};
 
 pub use book::{Book, Token};
-pub use guard::Guard;
+pub use guard::{Guard, guard_route, readiness};
 pub use keeper::{Keeper, LEASE};
-pub use pass::{Pass, unauthenticated, unconfirmed};
+pub use pass::{Pass, unconfirmed};
 pub use security::{Protection, Security};
 pub use spread::Spread;
-pub use token::{Access, Grant, Hash};

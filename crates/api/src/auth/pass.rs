@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tonic::Status;
 
-use super::{Grant, Hash, Keeper};
+use super::{Grant, Hash, Keeper, unauthenticated};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
@@ -15,14 +15,6 @@ pub struct Pass {
     pub(crate) keeper: Arc<Keeper>,
     pub(crate) hash: Hash,
     pub(crate) grant: Arc<Grant>,
-}
-
-/// The refusal of a request that shows no good token.
-pub fn unauthenticated() -> Status {
-    Status::unauthenticated(
-        "the token is missing, unknown or revoked. Nothing was done. Send `Authorization: Bearer TOKEN` \
-         with one from `quorate token create`; in a browser, give it as the password.",
-    )
 }
 
 /// The refusal of a request whose token the node cannot judge.

@@ -61,21 +61,21 @@ mod tests {
     use super::*;
 
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
-    struct Stored(#[serde(with = "super")] Arc<crate::Grant>);
+    struct Stored(#[serde(with = "super")] Arc<quorate_call::Grant>);
 
     #[test]
     fn every_grant_keeps_its_bytes() {
         let kinds =
             [false, true].into_iter().flat_map(|right| [Read, Write, Admin].map(|access| (access, right)));
         for (byte, (access, reads_without_majority)) in (0..).zip(kinds) {
-            let grant = crate::Grant {
+            let grant = quorate_call::Grant {
                 access,
                 projects: Some(vec!["p".into()]),
                 reads_without_majority,
                 provisional_reads: false,
             };
             let provisional =
-                Stored(crate::Grant { provisional_reads: access != Read, ..grant.clone() }.into());
+                Stored(quorate_call::Grant { provisional_reads: access != Read, ..grant.clone() }.into());
             assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&provisional).unwrap()), Ok(provisional));
             let (grant, bytes) = (Stored(grant.into()), [byte, 1, 1, 1, b'p']);
             assert_eq!(postcard::to_stdvec(&grant).unwrap(), bytes);

@@ -7,6 +7,8 @@
 //! next batch, it is always answered from the present state, or else refused. The snapshot only says whether that answer
 //! fits the earlier batches. See journal/bugs/bug-415-a-stored-cursor-is-taken-for-a-continuation.md.
 
+use quorate_call::errors;
+use quorate_call::message::Message;
 use quorate_entity::{CursorNote, Read};
 use quorate_node::Error;
 use quorate_protocol::GroupId;
@@ -15,8 +17,7 @@ use serde::{Deserialize, Serialize};
 use tonic::Status;
 
 use super::read::join;
-use super::{Call, errors, read_time};
-use crate::message::Message;
+use super::{Call, read_time};
 
 /// What the cursor of an unfinished batch says of its state. The batches of a transaction leave it blank, which
 /// decodes as the default.

@@ -6,14 +6,15 @@
 
 use bytes::Bytes;
 use prost::Message;
+use quorate_call::errors;
 use quorate_entity::Read;
 use quorate_node::Error;
 use quorate_protocol::GroupId;
 use quorate_worker::{Consistency, ReadRequest, SnapshotUse};
 use tonic::Status;
 
+use super::Call;
 use super::read_time::{BATCH_FIELD, find_field};
-use super::{Call, errors};
 
 const END_CURSOR_FIELD: u32 = 4;
 

@@ -3,15 +3,16 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
+use quorate_call::errors;
+use quorate_call::message::Message;
 use quorate_entity::{Period, Read, Reply};
 use quorate_node::{Cut, Error};
 use quorate_protocol::GroupId;
 use quorate_worker::{Consistency, ReadRequest, SnapshotUse};
 use tonic::Status;
 
+use super::Call;
 use super::read::Reads;
-use super::{Call, errors};
-use crate::message::Message;
 
 /// So often the groups are read again, if their time cannot be closed.
 const MAX_REPEATS: usize = 8;

@@ -16,6 +16,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use quorate_call::errors;
 use quorate_entity::{Commit, Outcome};
 use quorate_node::{Error, STOPPED};
 use quorate_protocol::{GroupId, NodeId, Txn};
@@ -24,7 +25,7 @@ use quorate_worker::CommitRequest;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
-use super::{Call, PAUSE_AFTER_REFUSAL, errors};
+use super::{Call, PAUSE_AFTER_REFUSAL};
 use crate::transaction::{Handle, Referral};
 
 /// How many hidden groups hold the fences of one project at one home. Homes share none, so each is led from nearby.

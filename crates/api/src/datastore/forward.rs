@@ -6,17 +6,19 @@ use std::time::Instant;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use quorate_admission::Priority;
+use quorate_call::message::Message;
+use quorate_call::{Library, Method};
 use quorate_entity::tenant_of;
 use quorate_node::WRITE_LIFE;
+use quorate_port::Caller;
 use quorate_protocol::{NodeId, ReadStamp};
 use quorate_txn::Issuer;
 use quorate_worker::{in_own_task, uptime};
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
 
-use super::{Call, Caller, Datastore, Envelope, Library, Method, refusal};
+use super::{Call, Datastore, Envelope, refusal};
 use crate::auth::{Hash, Pass};
-use crate::message::Message;
 use crate::transaction::TxnStatus;
 
 #[derive(Serialize, Deserialize)]
@@ -63,7 +65,7 @@ impl Datastore {
             }
             Err(status) => Err(status),
         };
-        crate::metrics::flush();
+        quorate_port::metrics::flush();
         let status = match answer {
             Ok(reply) => {
                 // The reply may wait for a slow link, and counts against its own project meanwhile.

@@ -7,159 +7,28 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use prost::Message as _;
 use quorate_admission::Priority;
+use quorate_call::message::Message;
+use quorate_call::order::{Answer, Errand, Order, misfit};
+use quorate_call::prepare::Action;
+use quorate_call::wire::Stamps;
+use quorate_call::{errors, invalid, message::splice};
 use quorate_entity::{Committed, Fingerprint, Mutation, Outcome, ReadSet, Scope, group_of, pb};
+use quorate_port::Caller;
 use quorate_protocol::{GroupId, Instant, RegionId};
 use quorate_route::{Error, WriteLife};
-use quorate_txn::{Fate, Issuer, Report, Step, Terms, Ticket};
+use quorate_txn::{Fate, Issuer, Report, Step, Ticket};
 use quorate_worker::uptime;
-use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
 
 use super::commit::Source;
 use super::fence::Patience;
-use super::prepare::Action;
-use super::read::{Unannounced, Wanted, splice};
-use super::{Call, Caller, Datastore, Library, Method, errors, invalid};
-use crate::auth::{Access, Pass};
-use crate::message::Message;
+use super::read::{Unannounced, Wanted};
+use super::{Call, Datastore};
+use crate::auth::Pass;
 use crate::transaction::{Handle, TxnStatus, unguessable};
-use crate::wire::{Needs, Stamps};
-
-/// A client's call, as a gateway passes it on.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Order {
-    /// Its method.
-    pub method: Method,
-    /// The library that has sent it.
-    pub library: Library,
-    /// The encoded request.
-    pub request: Bytes,
-    /// What to do with it.
-    pub step: Step,
-    /// The id that the gateway has given to a request which names no transaction.
-    pub naming: Option<Naming>,
-    /// Whether the gateway asks for provisional reads, should this be the first read of a read-write transaction.
-    pub is_provisional: bool,
-    /// The groups that it reads besides the one that it is sent to. Their nodes need stamps too.
-    #[serde(skip)]
-    pub also_reads: Vec<GroupId>,
-    /// It commits a transaction that writes several groups. A hedge would double that work, and abort it if it failed.
-    #[serde(skip)]
-    pub takes_locks: bool,
-    /// What it shows, if it is a snapshot read.
-    #[serde(skip)]
-    pub sight: Option<Sight>,
-    /// They travel at the end of its frame.
-    #[serde(skip)]
-    pub needs: Needs,
-}
-
-/// The groups that a snapshot read shows.
-#[derive(Clone)]
-pub enum Sight {
-    /// This one, in a state that its node takes anew.
-    One(GroupId),
-    /// Any of these, perhaps in the state of an earlier batch.
-    Some(Vec<GroupId>),
-    /// Any at all.
-    All,
-}
-
-/// The id of a commit that had none, or of the transaction that a read begins.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Naming {
-    /// The id is a hash of these, and of the request's project and database.
-    pub terms: Terms,
-    /// Where each mutation stood in the client's commit, unless the request is all of that. Ids for incomplete keys follow it.
-    pub places: Vec<Place>,
-}
-
-/// A mutation's place in a commit, big-endian. It takes no more memory than it does on the wire, where it is charged for.
-pub type Place = [u8; 4];
-
-impl Order {
-    /// A call that a node answers as if its client had made it there.
-    pub fn plain(method: Method, library: Library, request: Bytes) -> Order {
-        Order {
-            method,
-            library,
-            request,
-            step: Step::Plain,
-            naming: None,
-            is_provisional: false,
-            also_reads: Vec::new(),
-            takes_locks: false,
-            sight: None,
-            needs: Needs::default(),
-        }
-    }
-
-    /// About how many bytes it takes.
-    pub fn size(&self) -> usize {
-        let root = match &self.step {
-            Step::Commit { primary: root, .. } | Step::Settle(root) => root.len(),
-            _ => 0,
-        };
-        self.request.len() + root + self.naming.as_ref().map_or(0, |it| size_of_val(&it.places[..]))
-    }
-}
-
-/// A node's answer to an [`Order`].
-#[derive(Serialize, Deserialize)]
-pub struct Answer {
-    /// The encoded reply, or a gRPC code and a message.
-    pub result: Result<Message, (i32, String)>,
-    /// What has become of the step.
-    pub report: Report,
-    /// No other replicas have had a part in it, if it is a snapshot read.
-    pub source: Option<quorate_route::Holders>,
-    /// The version of a commit, unless that lies in the future. Version 13 does not say.
-    #[serde(deserialize_with = "crate::wire::unless_absent")]
-    pub version: Option<u64>,
-}
-
-impl Answer {
-    /// The answer of a node that has done nothing.
-    pub fn refusal(status: Status) -> Answer {
-        Answer {
-            result: Err((status.code().into(), status.message().into())),
-            report: Report::default(),
-            source: None,
-            version: None,
-        }
-    }
-
-    /// Whether it is a failure that another node, or a later try, may not meet.
-    pub fn may_differ_elsewhere(&self) -> bool {
-        let may_pass = |why: &(i32, _)| matches!(why.0.into(), Code::Unavailable | Code::DeadlineExceeded);
-        matches!(self.report.fate, Fate::Nothing | Fate::Unknown) && self.result.as_ref().is_err_and(may_pass)
-    }
-
-    /// Whether the order may have had an effect, or still may.
-    pub fn may_take_effect(&self) -> bool {
-        !matches!(self.report.fate, Fate::Nothing | Fate::NoHome | Fate::Deferred)
-    }
-}
-
-/// A gateway's step while a node takes it. The call may move to another worker, and may end at any of its waits.
-pub struct Errand {
-    pub(super) step: Step,
-    pub(super) naming: Option<Naming>,
-    /// The ticket that the step shows, or that of the home which it opens.
-    pub(super) ticket: Option<Ticket>,
-    pub(super) fate: Mutex<Fate>,
-    /// As in [`Answer::version`].
-    pub(super) version: Mutex<Option<u64>>,
-}
-
-/// The right that a step needs. A reader's transactions may read, since only a cancellation would reach a log.
-pub(super) fn access_for(step: &Step) -> Access {
-    if matches!(step, Step::Read(_) | Step::Release(_)) { Access::Read } else { Access::Write }
-}
 
 impl Datastore {
     /// Answers a gateway's call, which does nothing once the boot clock shows `expires`.
@@ -188,8 +57,7 @@ impl Datastore {
         let caller = Caller::new(library, None).on_errand(errand.clone(), stamps, origin, needs);
         let deadline = match method.reads() {
             true => {
-                std::time::Instant::now()
-                    + expires.since(uptime()).min(crate::server::dispatch::MAX_CALL_TIME)
+                std::time::Instant::now() + expires.since(uptime()).min(quorate_port::dispatch::MAX_CALL_TIME)
             }
             false => WriteLife::received(expires).deadline(),
         };
@@ -213,10 +81,6 @@ impl Datastore {
             Err(status) => Answer { report: Report { fate, ticket: None }, ..Answer::refusal(status) },
         }
     }
-}
-
-pub(super) fn misfit() -> Status {
-    Status::invalid_argument("a gateway has sent a step that does not fit its request. Nothing was done.")
 }
 
 impl Call<'_> {

@@ -8,13 +8,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
 use parking_lot::Mutex;
+use quorate_call::message::Message;
+use quorate_call::{errors, writes::Writes};
 use quorate_entity::Mutation;
 use quorate_txn::Echoes;
 use tonic::Status;
 
-use super::commit::Writes;
-use super::{Call, errors};
-use crate::message::Message;
+use super::Call;
 
 /// A hash of a commit's mutations.
 type Content = [u8; 16];

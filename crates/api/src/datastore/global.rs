@@ -1,37 +1,14 @@
 //! Queries and aggregations without an ancestor.
 
+use quorate_call::message::Message;
+use quorate_call::{errors, invalid, message::splice};
 use quorate_entity::global::GlobalQuery;
-use quorate_entity::{Invalid, Period, Read, Reply, pb};
+use quorate_entity::{Period, Reply};
 use quorate_node::Error;
-use quorate_protocol::GroupId;
 use quorate_worker::Consistency;
 use tonic::Status;
 
-use super::prepare::Action;
-use super::read::splice;
-use super::{Call, errors, invalid, read_time};
-use crate::message::Message;
-
-/// The action for a query that has been checked as one `in_group`. If that is not supported, it may be `global`.
-pub fn action(
-    in_group: Result<(GroupId, Read), Invalid>,
-    global: impl FnOnce() -> Result<GlobalQuery, Invalid>,
-    options: Option<pb::ReadOptions>,
-    explain: Option<pb::ExplainOptions>,
-) -> Result<Action, Status> {
-    match in_group {
-        Ok((group, read)) => {
-            let read = explain.into_iter().fold(read, |read, explain| read.explaining(explain.into()));
-            return Ok(Action::Read(vec![(group, read)], options));
-        }
-        Err(Invalid::Unsupported(_)) => {}
-        Err(why) => return Err(invalid(why)),
-    }
-    let query = explain
-        .into_iter()
-        .fold(global().map_err(invalid)?, |query, explain| query.explaining(explain.into()));
-    Ok(Action::Global(Box::new(query), options))
-}
+use super::{Call, read_time};
 
 /// The error of a query without an ancestor.
 pub fn failed(error: Error) -> Status {

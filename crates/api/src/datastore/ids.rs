@@ -10,6 +10,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use quorate_call::ids::scatter;
+use quorate_call::invalid;
+use quorate_call::message::Message;
 use quorate_entity::pb::key::path_element::IdType;
 use quorate_entity::pb::property_transform::TransformType;
 use quorate_entity::pb::value::ValueType;
@@ -19,13 +22,10 @@ use quorate_worker::in_own_task;
 use tokio::sync::Mutex;
 use tonic::Status;
 
+use super::Call;
 use super::reservations::{MAX_CHECKED, TRACT};
-use super::{Call, invalid};
-use crate::message::Message;
 use crate::transaction::unguessable;
 
-/// Random ids are from here to twice this, like Datastore's.
-const RANDOM: i64 = 1 << 52;
 /// Counted ids are from here to twice this, where Datastore puts none.
 pub(super) const COUNTED: i64 = 1 << 51;
 /// How many ids a worker takes from the counter at once. It loses the rest of them when it stops.
@@ -42,21 +42,9 @@ const MAX_FETCH_TIME: Duration = Duration::from_secs(5);
 /// What is left of one worker's block.
 pub type Stock = Arc<Mutex<Range<i64>>>;
 
-/// The id for the mutation at `place` of a transaction.
-pub fn derive(transaction: TxnId, place: usize) -> i64 {
-    RANDOM + scatter(&[&transaction.0, &(place as u64).to_le_bytes()]) % RANDOM
-}
-
 /// Each cluster starts somewhere else, so that data can be moved from one to another.
 fn origin_of(cluster: u128) -> i64 {
     scatter(&[&cluster.to_le_bytes()])
-}
-
-fn scatter(parts: &[&[u8]]) -> i64 {
-    let (mut hasher, mut bits) = (blake3::Hasher::new(), [0; 8]);
-    parts.iter().for_each(|part| _ = hasher.update(part));
-    hasher.finalize_xof().fill(&mut bits);
-    i64::from_le_bytes(bits) & i64::MAX
 }
 
 impl Call<'_> {

@@ -1,32 +1,28 @@
 //! How a transaction begins, and how it ends other than by committing.
 
 use bytes::Bytes;
-use quorate_entity::pb::transaction_options::Mode;
+use quorate_call::errors;
+use quorate_call::options::is_read_only;
 use quorate_entity::{ReadSet, pb};
 use quorate_protocol::{GroupId, TxnId};
 use quorate_txn::{Issuer, Terms};
 use quorate_worker::uptime;
 use tonic::Status;
 
+use super::Call;
 use super::fence::Patience;
-use super::{Call, errors, read_time};
 use crate::auth::Access;
 use crate::transaction::{Handle, Open, TxnStatus, unguessable};
 
 /// How many ids are tried for one whose fence is not stopped.
 const MAX_DRAWS: usize = 64;
 
-/// Whether the options ask for a read-only transaction.
-pub fn is_read_only(options: &pb::TransactionOptions) -> bool {
-    matches!(options.mode, Some(Mode::ReadOnly(_)))
-}
-
 impl Call<'_> {
     /// Opens a transaction with this worker as its home, and returns it with the bytes by which its client names it.
     pub(super) async fn begin(&self, options: pb::TransactionOptions) -> Result<(Handle, Bytes), Status> {
         // A reader's transactions are read-only, because any other kind may put a cancellation in a log.
         let (read_only, read_time) =
-            (is_read_only(&options) || self.is_reader(), read_time::of_transaction(&options)?);
+            (is_read_only(&options) || self.is_reader(), quorate_call::options::of_transaction(&options)?);
         if let Some(time) = read_time {
             Box::pin(self.at(time)).await?;
         }

@@ -10,14 +10,15 @@ use std::time::Instant;
 
 use futures_util::StreamExt;
 use quorate_admission::{Class, Request};
+use quorate_call::message::Message;
+use quorate_call::{errors, parts::in_slices};
 use quorate_entity::{Meter, Read, Reply};
 use quorate_protocol::GroupId;
 use quorate_worker::{Consistency, LARGE_REPLY};
 use tonic::Status;
 
 use super::read::join;
-use super::{Call, errors, in_slices, read_time};
-use crate::message::Message;
+use super::{Call, read_time};
 
 const GROUPS_AT_ONCE: usize = 128;
 /// The room that a group is given at least, before anything is known of it.

@@ -1,34 +1,23 @@
-//! What each Datastore method means, whichever protocol carried it.
+//! How a node executes each Datastore method, whichever protocol carried it.
 
 mod batches;
-mod caller;
 mod commit;
 mod continued;
 mod cut;
-mod effect;
-mod envelope;
-mod errors;
 mod fence;
 mod forward;
 mod gateway;
 mod given_up;
 mod global;
 mod ids;
-mod in_progress;
 mod indexes;
-mod library;
 mod lifecycle;
 mod lookup;
 mod ordering;
-mod parts;
-mod prepare;
 mod read;
 mod read_time;
-pub mod relay;
 mod repeats;
-mod request;
 mod reservations;
-mod results;
 mod retry;
 mod scan;
 mod spanning;
@@ -38,15 +27,18 @@ mod watch;
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::{Arc, LazyLock};
-use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures_util::{Stream, stream};
 use prometheus::{IntGaugeVec, register_int_gauge_vec};
 use quorate_admission::{Class, Priority, Rejected, Request, TASK_BYTES};
+use quorate_call::envelope::Envelope;
+use quorate_call::message::Message;
+use quorate_call::prepare::{Action, Prepared, prepare};
+use quorate_call::{Library, MAX_INLINE_WEIGHT, Method, Part, errors, failed_harmlessly, in_progress};
 use quorate_entity::{pb, tenant_of};
 use quorate_node::{Node, Router};
+use quorate_port::Caller;
 use quorate_protocol::Tenant;
 use quorate_txn::Issuer;
 use quorate_worker::{PerWorker, Permit, in_own_task, uptime};
@@ -54,24 +46,12 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tonic::{Code, Status};
 
 use crate::auth::{Access, Keeper, Pass};
-use crate::message::Message;
 use crate::metrics::Stopwatch;
 use crate::transaction::{Handle, Table};
-pub use caller::Caller;
-use envelope::Envelope;
-pub use envelope::{Part, next_field};
-pub use errors::{failed_harmlessly, invalid};
-pub use gateway::{Answer, Naming, Order, Sight};
 pub(crate) use ids::restart_of_counter;
-pub use library::{Conduct, Library};
-use prepare::{Action, Prepared, Sender, prepare};
 use read::Wanted;
-pub use request::Method;
 pub(crate) use spanning::Kept;
-pub use watch::{Changes, interrupted};
 
-/// A request that weighs more than this is prepared away from the threads that serve sockets. It is about 0.25 ms.
-pub const MAX_INLINE_WEIGHT: usize = 256 << 10;
 /// A prepared request of up to this size is within its call's [`TASK_BYTES`].
 const SLIGHT_BYTES: usize = 2 << 10;
 /// A reply of up to this size is bounded by the number of requests in progress.
@@ -88,8 +68,6 @@ const RESERVED_ROLLBACKS_OF_NODE: usize = 8192;
 const MAX_ROLLBACK_BYTES: usize = 1 << 10;
 /// A request to a log that leaves its client in doubt is sent again after this pause, if it has found no room.
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(100);
-/// A call that has many groups starts this many, and then lets other calls have the thread.
-const GROUPS_PER_SLICE: usize = 8;
 /// A transaction's call that has moved to its home has left its permit behind. It may do this many parts at once.
 const PARTS_WITHOUT_PERMIT: usize = 64;
 
@@ -300,14 +278,14 @@ impl Datastore {
                 let (worker, arrived) = (router.worker(), bytes.len());
                 let request = Request::new(Class::Prepare, tenant).holding(arrived).by(deadline);
                 let step = worker.run_in_background(request, move |_| {
-                    prepare(method, &bytes, Sender::of(&caller, grant.as_deref()))
+                    prepare(method, &bytes, caller.sender(grant.as_deref()))
                 });
                 let prepared = step.await.map_err(|why| refusal(&router, why))??;
                 count_if_large(&router, tenant, arrived, prepared).await
             }))
             .await?
         } else {
-            let prepared = prepare(method, bytes, Sender::of(&call.caller, pass.map(|pass| &*pass.grant)))?;
+            let prepared = prepare(method, bytes, call.caller.sender(pass.map(|pass| &*pass.grant)))?;
             count_if_large(&self.router, tenant, bytes.len(), prepared).await?
         };
         if let Some(permit) = permit.as_mut().filter(|_| large_call.is_none() && prepared.size > SLIGHT_BYTES)
@@ -322,7 +300,7 @@ impl Datastore {
             None => {}
         }
         if let Action::Global(..) = prepared.action {
-            relay::lift_time_limit();
+            quorate_port::time_limit::lift_time_limit();
         }
         let partition = match prepared.handle.map(|handle| handle.issuer) {
             Some(Issuer::Node { partition, .. }) => Some(partition),
@@ -418,11 +396,6 @@ impl Datastore {
     }
 }
 
-/// The project that an encoded request names, unless it is malformed.
-pub fn project_of(method: Method, request: &Bytes) -> Option<&str> {
-    Envelope::of(method, request).ok().map(|envelope| envelope.project)
-}
-
 /// The error of a call that this node has refused before it did anything.
 fn refusal(router: &Router, rejected: Rejected) -> Status {
     failed_harmlessly(router.refusal(rejected))
@@ -502,17 +475,4 @@ impl Call<'_> {
             Action::ReserveIds(keys) => Box::pin(self.reserve_ids(keys, size)).await,
         }
     }
-}
-
-/// The groups of a call, with a pause after every few, so that starting all of them does not hold up the thread.
-fn in_slices<T>(groups: impl IntoIterator<Item = T>) -> impl Stream<Item = T> + Unpin {
-    let (mut groups, mut started) = (groups.into_iter(), 0);
-    stream::poll_fn(move |cx| {
-        started += 1;
-        if started % (GROUPS_PER_SLICE + 1) == 0 {
-            cx.waker().wake_by_ref();
-            return Poll::Pending;
-        }
-        Poll::Ready(groups.next())
-    })
 }

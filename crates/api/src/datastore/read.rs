@@ -1,6 +1,8 @@
 //! Lookups, queries and aggregations. Their replies come encoded, and are only joined here.
 
 use bytes::Bytes;
+use quorate_call::errors;
+use quorate_call::message::{Message, splice};
 use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
 use quorate_entity::{Read, Reply, pb};
 use quorate_protocol::{GroupId, ReadStamp};
@@ -9,12 +11,8 @@ use quorate_txn::Seen;
 use quorate_worker::{Consistency, ReadRequest, SnapshotUse, uptime};
 use tonic::{Code, Status};
 
-use super::{Call, errors, read_time};
-use crate::message::Message;
+use super::{Call, read_time};
 use crate::transaction::{Handle, TxnStatus};
-
-/// The number of `transaction`, in all three responses.
-const TRANSACTION_FIELD: u32 = 5;
 
 pub(super) type Reads = Vec<(GroupId, Read)>;
 
@@ -36,7 +34,7 @@ impl Call<'_> {
             None => Consistency::Current,
             Some(ConsistencyType::ReadConsistency(number)) => consistency(number)?,
             Some(ConsistencyType::ReadTime(time)) => {
-                Box::pin(self.at_for(read_time::micros(time)?, &reads)).await?
+                Box::pin(self.at_for(quorate_call::options::micros(time)?, &reads)).await?
             }
             Some(ConsistencyType::Transaction(_)) => {
                 let handle = self.handle.expect("the request names a transaction");
@@ -247,17 +245,6 @@ pub(super) fn join(
         .all(Reply::is_sound)
         .then_some(message)
         .ok_or_else(|| Status::unavailable(errors::BAD_MEMORY))
-}
-
-/// The message that holds an encoded response, and the id of the transaction that the read has begun, if it has begun
-/// one.
-pub fn splice(body: &[u8], begun: Option<&Bytes>) -> Message {
-    Message::build(body.len() + begun.map_or(0, |name| name.len() + 2), |out| {
-        out.extend_from_slice(body);
-        if let Some(name) = begun {
-            prost::encoding::bytes::encode(TRANSACTION_FIELD, name, out);
-        }
-    })
 }
 
 #[cfg(test)]

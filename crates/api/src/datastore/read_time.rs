@@ -3,16 +3,16 @@
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, TryStreamExt};
-
 use prost::Message as _;
 use prost::encoding::{WireType, decode_key, decode_varint, encode_key, encode_varint, skip_field};
-use quorate_entity::{Check, Heed, Period, Read, Reply, pb, timestamp};
+use quorate_call::{Method, errors, parts::in_slices};
+use quorate_entity::{Check, Heed, Period, Read, Reply, timestamp};
 use quorate_node::RECENT_MICROS;
 use quorate_worker::Consistency;
 use tonic::Status;
 
 use super::read::Wanted;
-use super::{Call, Datastore, Method, errors, in_slices};
+use super::{Call, Datastore};
 use crate::transaction::Handle;
 
 const MAX_AGE_MICROS: u64 = 3_600_000_000;
@@ -29,22 +29,6 @@ pub(super) const BATCH_FIELD: u32 = 1;
 
 /// The most that [`put`] adds.
 pub const MAX_BYTES: usize = 20;
-
-/// A request's `read_time`, in microseconds since 1970.
-pub fn micros(time: prost_types::Timestamp) -> Result<u64, Status> {
-    let seconds = u64::try_from(time.seconds).ok().and_then(|seconds| seconds.checked_mul(1_000_000));
-    let within = u64::try_from(time.nanos).ok().filter(|&nanos| nanos < 1_000_000_000);
-    let micros = seconds.zip(within).and_then(|(seconds, nanos)| seconds.checked_add(nanos / 1000));
-    micros.ok_or_else(|| Status::invalid_argument("read_time is not a valid time after 1970."))
-}
-
-/// The `read_time` of a read-only transaction with these options.
-pub fn of_transaction(options: &pb::TransactionOptions) -> Result<Option<u64>, Status> {
-    match options.mode {
-        Some(pb::transaction_options::Mode::ReadOnly(only)) => only.read_time.map(micros).transpose(),
-        _ => Ok(None),
-    }
-}
 
 impl Call<'_> {
     /// The consistency of a read at this time, which must be in the last hour.
@@ -187,6 +171,8 @@ pub(super) fn find_field(message: &[u8], field: u32) -> Option<(usize, std::ops:
 
 #[cfg(test)]
 mod tests {
+    use quorate_entity::pb;
+
     use super::*;
 
     #[test]

@@ -1,11 +1,11 @@
 //! A node refuses the commits that their library may send twice, since only a gateway can tell the copy from a new commit.
 //! See journal/transactions/libraries-that-repeat-commits-use-a-gateway.md.
 
+use quorate_call::writes::Writes;
 use quorate_protocol::version::Feature;
 use tonic::Status;
 
 use super::Call;
-use super::commit::Writes;
 
 impl Call<'_> {
     /// Fails if a client has sent this commit to a node itself, and one crash could make its library apply it twice.

@@ -8,6 +8,8 @@ use std::ops::Range;
 
 use futures_util::future::try_join_all;
 use prost::Message as _;
+use quorate_call::invalid;
+use quorate_call::message::Message;
 use quorate_entity::pb::key::path_element::IdType;
 use quorate_entity::pb::property_transform::TransformType;
 use quorate_entity::pb::value::ValueType;
@@ -16,9 +18,8 @@ use quorate_protocol::{GroupId, Tenant, TxnId};
 use quorate_worker::Consistency;
 use tonic::Status;
 
+use super::Call;
 use super::ids::{self, BLOCK, COUNTED};
-use super::{Call, invalid};
-use crate::message::Message;
 use crate::transaction::unguessable;
 
 // These constants are part of the stored format.

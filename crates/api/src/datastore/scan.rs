@@ -1,49 +1,26 @@
 //! `ScanGroups`, a method of our own, which lists the groups of a project.
 
-use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use prost::Message as _;
-use quorate_entity::scan::{OutboxSpan, Posted, ScanGroupsRequest, ScanGroupsResponse};
-use quorate_entity::{Invalid, Read, Reply, Scope, pb};
+use quorate_call::failed_harmlessly;
+use quorate_call::message::Message;
+use quorate_call::scan::Scan;
+use quorate_entity::scan::{OutboxSpan, Posted, ScanGroupsResponse};
+use quorate_entity::{Read, Reply, pb};
 use quorate_node::PageSize;
-use quorate_protocol::GroupId;
 use quorate_worker::{Consistency, ReadRequest, SnapshotUse};
 use tonic::Status;
 
+use super::Call;
 use super::read::join;
-use super::{Call, failed_harmlessly};
-use crate::message::Message;
 
 /// A page and its last group must fit in the 4 MiB that clients accept.
 const PAGE_BYTES: u64 = 2 << 20;
-const GROUP_BYTES: usize = 1 << 20;
 const SENDERS_AT_ONCE: usize = 256;
 const MARKS_AT_ONCE: usize = 64;
 const LOOK_EVERY: Duration = Duration::from_millis(200);
-
-/// A checked request.
-pub struct Scan {
-    pub read: Read,
-    range: Option<RangeInclusive<GroupId>>,
-    groups: usize,
-    time: Option<u64>,
-    lists_messages: bool,
-}
-
-impl Scan {
-    pub fn new(scope: Scope, request: ScanGroupsRequest) -> Result<Scan, Invalid> {
-        let groups = if request.limit == 0 { usize::MAX } else { request.limit as usize };
-        let time = (request.read_time != 0).then_some(request.read_time);
-        let (range, lists_messages) = (request.range()?, time.is_some() && request.is_of_outboxes());
-        let read = match lists_messages {
-            true => Read::letters(scope, request)?,
-            false => Read::scan(scope, request)?.within(GROUP_BYTES),
-        };
-        Ok(Scan { read, range, groups, time, lists_messages })
-    }
-}
 
 fn corrupt(why: quorate_entity::Corrupt) -> Status {
     Status::unavailable(why.to_string())

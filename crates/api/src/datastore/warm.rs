@@ -4,20 +4,21 @@
 
 use std::time::Instant;
 
+use quorate_call::envelope::Part;
+use quorate_call::message::{HEADER, Message};
+use quorate_call::prepare::{Action, Sender, prepare};
+use quorate_call::wire::Stamps;
+use quorate_call::{Order, project_of};
 use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
 use quorate_entity::{Period, tenant_of};
 use quorate_protocol::{ReadStamp, Tenant};
 use quorate_txn::Step;
 use quorate_worker::Consistency;
 
-use super::envelope::Part;
-use super::prepare::{Action, Sender, prepare};
 use super::read::join;
-use super::{Datastore, Order, SLIGHT_BYTES, project_of, read_time};
+use super::{Datastore, SLIGHT_BYTES, read_time};
 use crate::auth::{Access, Pass};
-use crate::message::{HEADER, Message};
 use crate::metrics::note_warm_read;
-use crate::wire::Stamps;
 
 /// A heavier request is decoded only once it has been admitted.
 const MAX_WEIGHT: usize = 64 << 10;

@@ -1,29 +1,20 @@
 //! `Watch`, a method of our own, which tells its caller whenever one of some groups has changed.
 
 use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
-use futures_util::stream::{self, LocalBoxStream};
+use futures_util::stream::{self};
 use futures_util::{StreamExt, TryFutureExt};
 use quorate_admission::{Class, Request};
+use quorate_call::{Changes, failed_harmlessly, interrupted, invalid};
 use quorate_entity::tenant_of;
-use quorate_entity::watch::{WatchRequest, WatchResponse};
+use quorate_entity::watch::WatchRequest;
 use quorate_node::{WRITE_LIFE, Watch, WatchError};
 use tonic::Status;
 
-use super::{Datastore, failed_harmlessly, invalid, refusal};
+use super::{Datastore, refusal};
 use crate::auth::{Access, Pass};
-
-/// The messages of a watch, each with the time for which it [vouches](Watch::vouches_for). They end only with an error.
-pub type Changes = LocalBoxStream<'static, Result<(WatchResponse, Duration), Status>>;
-
-/// The error of a watch that can go on elsewhere, or later.
-pub fn interrupted(why: impl std::fmt::Display) -> Status {
-    Status::unavailable(format!(
-        "{why}. Watch again from the last versions that you have, and you will miss nothing."
-    ))
-}
 
 fn ended(why: WatchError) -> Status {
     match why {

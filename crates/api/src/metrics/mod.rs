@@ -3,18 +3,16 @@
 //!
 //! Histograms live in the process's registry. All else is read off the node when it is scraped.
 
-mod calls;
-
 use std::fmt::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
 use axum::response::IntoResponse;
-pub use calls::{BUCKETS_MS, Calls, Stopwatch, flush, note_warm_read};
 use http::header::CONTENT_TYPE;
 use quorate_admission::Class;
 use quorate_node::Node;
+pub use quorate_port::metrics::{BUCKETS_MS, Calls, Stopwatch, note_warm_read};
 use quorate_protocol::{LinkReport, RegionId, ReplicaReport, ReplicaStatus, Report};
 use quorate_storage::DamageReport;
 
@@ -22,7 +20,7 @@ pub async fn scrape(
     State(node): State<Arc<Node>>,
     backups: axum::Extension<Arc<quorate_node::Backups>>,
 ) -> impl IntoResponse {
-    calls::register();
+    quorate_port::metrics::register();
     let mut page = Page(String::new());
     let report = node.workers().report().await;
     page.node(&node).await;
@@ -35,7 +33,7 @@ pub async fn scrape(
     page.one("backup_lag_seconds", help, backups.lag().map_or(f64::NAN, |lag| lag.as_secs_f64()));
     let help =
         "The kinds of background work that have been failing for over 10 s. `quorate status` says why.";
-    page.one("failing_background_tasks", help, quorate_storage::chores::lasting_failures().len());
+    page.one("failing_background_tasks", help, quorate_turn::chores::lasting_failures().len());
     page.replicas(&report);
     page.work(&report);
     page.divergence(&report);

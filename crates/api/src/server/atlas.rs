@@ -7,12 +7,11 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
+use quorate_call::wire::{Chart, ChartedRegion};
 use quorate_node::{Node, Service};
 use quorate_protocol::{NodeId, RegionId};
 use rustc_hash::FxHashMap;
 use tonic::Status;
-
-use crate::wire::{Chart, ChartedRegion};
 
 /// However many gateways ask for a node's address, that node is asked only once in this time.
 const ASK_EVERY: Duration = Duration::from_secs(1);

@@ -18,6 +18,12 @@ use futures_util::{FutureExt, StreamExt};
 use http::HeaderMap;
 use http::header::{AUTHORIZATION, CONTENT_TYPE, HOST};
 use http_body_util::Full;
+use quorate_call::wire::{self, Condition, Foreign, Head, Pong, Preface, Reply, Request, Stamps, Welcome};
+use quorate_call::{Answer, Changes, Order, interrupted, project_of};
+use quorate_port::connections::Charge;
+use quorate_port::dispatch::{Dispatcher, uploader};
+use quorate_port::tasks::Tasks;
+use quorate_port::{Accepted, Arrivals, Backend, HANDSHAKE, body, grpc, rest, turns};
 use quorate_protocol::{ClockName, Host, Instant, Quorum, ReadStamp, ReplicaStatus};
 use quorate_transport::frame::{self, Connection, Inbox, Outbox};
 use quorate_txn::Report;
@@ -29,15 +35,8 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tonic::{Code, Status};
 
-use super::arrivals::Arrivals;
-use super::connections::Charge;
-use super::dispatch::{Dispatcher, uploader};
 use super::node::Services;
-use super::tasks::Tasks;
-use super::{Accepted, Backend, HANDSHAKE, body, grpc, rest, turns};
 use crate::auth::Pass;
-use crate::datastore::{Answer, Changes, Order, interrupted, project_of};
-use crate::wire::{self, Condition, Foreign, Head, Pong, Preface, Reply, Request, Stamps, Welcome};
 
 /// Datastore's limit on a request, and room for what the gateway adds.
 const MAX_FRAME_BYTES: usize = body::MAX_BYTES + (1 << 20);
@@ -155,7 +154,7 @@ impl<'a> Conversation<'a> {
             pin!(self.read(connection.inbox, clock)),
             pin!(self.outbox.pump_keeping(connection.writer, KEPT_BUFFER)),
         );
-        let (mut calls, mut must_end, mut last_ended) = (Tasks::new(), false, uptime());
+        let (mut calls, mut must_end, mut last_ended) = (Tasks::default(), false, uptime());
         // Requests that want no reply all have one number, so they run under numbers that no gateway reaches.
         let mut spare_number = u64::MAX;
         let mut emptied = last_ended;
@@ -199,7 +198,7 @@ impl<'a> Conversation<'a> {
                 cx.waker().wake_by_ref();
             }
             last_ended = uptime();
-            let is_done = must_end && calls.len() == 0 && self.outbox.backlog() == 0;
+            let is_done = must_end && calls.is_empty() && self.outbox.backlog() == 0;
             if is_done || self.dispatcher.connection.is_hopeless() {
                 Poll::Ready(Ok(()))
             } else {
@@ -318,7 +317,7 @@ impl<'a> Conversation<'a> {
                 return Err(io::Error::other("there is no room for a frame"));
             }
             charged = part.len();
-            if admitted.is_none() && length > wire::LARGE && charged > super::MAX_HEADER_BYTES {
+            if admitted.is_none() && length > wire::LARGE && charged > quorate_port::MAX_HEADER_BYTES {
                 let head: Head = frame::decode(part)?;
                 let upload = async {
                     let tenant = uploader(Some(&head.project), self.pass().await?.as_ref());

@@ -11,7 +11,10 @@ use bytes::Bytes;
 use http::{Request, Response};
 use parking_lot::Mutex;
 use quorate_admission::Class;
+use quorate_call::message::Message;
+use quorate_call::{Changes, failed_harmlessly};
 use quorate_node::Node;
+use quorate_port::{Accepted, Backend, Call, Listener, MAX_LINGER, accept_until, attend};
 use quorate_protocol::Tenant;
 use quorate_worker::{Admission, PerWorker};
 use tokio::task::spawn_local;
@@ -22,10 +25,9 @@ use tonic::Status;
 use tower_service::Service;
 
 use super::atlas::Atlas;
-use super::{Accepted, Backend, Call, Listener, MAX_LINGER, accept_until, attend, gateways};
-use crate::auth::{Guard, Pass, Protection};
-use crate::datastore::{Changes, Datastore, failed_harmlessly};
-use crate::message::Message;
+use super::gateways;
+use crate::auth::{Guard, Keeper, Pass, Protection, guard_route, readiness};
+use crate::datastore::Datastore;
 use crate::routes::routes;
 use crate::tls;
 
@@ -80,7 +82,7 @@ async fn keep_certificate(node: &Node, tls: &Mutex<Option<TlsAcceptor>>) {
             _ = day.tick() => tls::expiry_warning(node).into_iter().for_each(|it| tracing::warn!("{it}")),
             _ = reload.tick() => {
                 let fresh = tls::reload(node.config()).map_err(|error| format!("{error}; the old certificate stays in use"));
-                if let Some(fresh) = quorate_storage::chores::note("reloading the certificate", fresh) {
+                if let Some(fresh) = quorate_turn::chores::note("reloading the certificate", fresh) {
                     *tls.lock() = fresh;
                 }
             }
@@ -100,6 +102,8 @@ impl Services {
 }
 
 impl Backend for Services {
+    type Keeper = Keeper;
+
     fn admission(&self) -> Option<&Admission> {
         Some(self.datastore.router().worker().admission())
     }
@@ -130,7 +134,7 @@ impl Backend for Services {
     /// Callers take turns at finding out, so none may do it in a task that waits for its connection's time.
     async fn is_ready(&self) -> bool {
         let (node, guard) = (self.node.clone(), self.guard.clone());
-        let readiness = self.node.control().spawn(async move { guard.readiness(&node).await });
+        let readiness = self.node.control().spawn(async move { readiness(&guard, &node).await });
         matches!(AbortOnDropHandle::new(readiness).await, Ok(Ok(())))
     }
 
@@ -138,7 +142,7 @@ impl Backend for Services {
         failed_harmlessly(self.datastore.router().out_of_time())
     }
 
-    async fn call(&self, call: Call<'_>) -> Result<Message, Status> {
+    async fn call(&self, call: Call<'_, Pass>) -> Result<Message, Status> {
         let Call { method, caller, request, pass, priority, deadline, .. } = call;
         self.datastore.call(method, caller, request, pass.as_ref(), priority, deadline).await
     }
@@ -147,9 +151,13 @@ impl Backend for Services {
         self.datastore.clone().watch(request, pass)
     }
 
-    async fn route(&self, request: Request<Body>) -> Result<Response<Body>, Status> {
-        let answering = AbortOnDropHandle::new(self.node.control().spawn(self.routes.clone().call(request)));
-        let Ok(response) = answering.await.map_err(|_| Status::unavailable("the node is stopping."))?;
-        Ok(response)
+    async fn route(&self, request: Request<Body>, pass: Option<Pass>) -> Result<Response<Body>, Status> {
+        guard_route(request, pass, async |request| {
+            let answering =
+                AbortOnDropHandle::new(self.node.control().spawn(self.routes.clone().call(request)));
+            let Ok(response) = answering.await.map_err(|_| Status::unavailable("the node is stopping."))?;
+            Ok(response)
+        })
+        .await
     }
 }

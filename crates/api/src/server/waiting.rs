@@ -10,7 +10,14 @@ use http::{Request, StatusCode};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
+use quorate_call::fields::Fields;
+use quorate_call::wire;
 use quorate_http2::{Connection, Event};
+use quorate_port::dispatch::failure_of;
+use quorate_port::{
+    ALPN_HTTP2, HANDSHAKE, Listener, MAX_HEADER_BYTES, TLS_OPENING, grpc, http2, peek_opening, read_preface,
+    rest,
+};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::{oneshot, watch};
@@ -19,11 +26,8 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
-use super::dispatch::failure_of;
-use super::{HANDSHAKE, Listener, MAX_HEADER_BYTES, gateways, grpc, http2, peek_opening, read_preface, rest};
+use super::gateways;
 use crate::auth::Security;
-use crate::fields::Fields;
-use crate::{tls, wire};
 
 /// Beyond this many open connections, the oldest is closed, so that idle ones keep nobody out.
 const MAX_CONNECTIONS: usize = 256;
@@ -90,10 +94,10 @@ async fn keep_silent(listener: &mut Listener, why: &mut watch::Receiver<Option<S
 async fn greet(mut socket: TcpStream, tls: Option<TlsAcceptor>, why: String) -> std::io::Result<()> {
     let why = format!("not ready: {why}");
     match (tls, peek_opening(&socket).await?) {
-        (Some(tls), [tls::OPENING, _]) => {
+        (Some(tls), [TLS_OPENING, _]) => {
             let socket = tls.accept(socket).await?;
             match socket.get_ref().1.alpn_protocol() {
-                Some(tls::HTTP2) => _ = answer_grpc(socket, &why).await,
+                Some(ALPN_HTTP2) => _ = answer_grpc(socket, &why).await,
                 _ => answer_http(socket, &why).await,
             }
         }

@@ -13,9 +13,10 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quorate_api::relay::{self, Effect, Examined, Intent, Part};
-use quorate_api::{Caller, Delivery, Library, Message, Method, Naming, Order};
+use quorate_call::relay::{self, Effect, Examined, Intent, Part};
+use quorate_call::{Library, Message, Method, Naming, Order};
 use quorate_entity::{pb, tenant_of};
+use quorate_port::{Caller, Delivery};
 use quorate_route::WRITE_LIFE;
 use quorate_transport::{micros_since_1970, uptime};
 use quorate_txn::{Ask, CommitList, Coordinator, Echoes, Handle, PATIENCE, Terms, To};
@@ -128,7 +129,7 @@ impl Calls {
         (order.takes_locks, order.sight) = (takes_locks, sight);
         let (end, patience) =
             if is_global { (deadline, deadline - Instant::now()) } else { (end, WRITE_LIFE) };
-        is_global.then(relay::lift_time_limit);
+        is_global.then(quorate_port::time_limit::lift_time_limit);
         let database = database.each_ref().map(String::as_str);
         let call = Call {
             coordinator: &self.coordinator,

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use quorate_api::{Answer, Order};
+use quorate_call::{Answer, Order};
 use quorate_protocol::{GroupId, NodeId};
 use quorate_route::{Error, WriteLife};
 use tonic::Status;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use quorate_api::relay::{self, Previous};
-use quorate_api::{Method, Order};
+use quorate_call::relay::{self, Previous};
+use quorate_call::{Method, Order};
 use quorate_transport::uptime;
 use quorate_txn::{Ask, Ending, Issuer, PATIENCE};
 use tonic::Status;

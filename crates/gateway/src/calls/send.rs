@@ -4,9 +4,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use prost::Message as _;
-use quorate_api::relay::HighestVersion;
-use quorate_api::{Caller, Delivery, Library, Message, Method, Order, failed_harmlessly, wire};
+use quorate_call::relay::HighestVersion;
+use quorate_call::{Library, Message, Method, Order, failed_harmlessly, wire};
 use quorate_entity::{pb, tenant_of};
+use quorate_port::{Caller, Delivery};
 use quorate_route::Error;
 use quorate_transport::uptime;
 use quorate_txn::{Ask, Coordinator, Ending, Exchange, Fate, Handle, Heard, Home, Next, Report, Step, To};

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use quorate_api::Library;
+use quorate_call::Library;
 use quorate_protocol::{GroupId, NodeId, RegionId, Tenant};
 use quorate_route::Error;
 use quorate_txn::{Ending, Fate, Primary, Report, Ticket};
@@ -55,7 +55,7 @@ impl Script {
         let node = NodeId { region: RegionId::new(0), number: 0 };
         Ok(Answered {
             node,
-            answer: quorate_api::Answer { result, report, source: None, version: None },
+            answer: quorate_call::Answer { result, report, source: None, version: None },
             has_strays: false,
         })
     }

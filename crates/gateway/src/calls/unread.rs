@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quorate_api::{Delivery, Library, Original, Receipt, Suspect};
+use quorate_call::Library;
+use quorate_port::{Delivery, Original, Receipt, Suspect};
 use quorate_transport::uptime;
 use quorate_txn::Echoes;
 

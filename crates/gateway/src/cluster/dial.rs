@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use quorate_api::wire::{self, Head, Preface, Reply, Request, Welcome};
+use quorate_call::wire::{self, Head, Preface, Reply, Request, Welcome};
 use quorate_protocol::{Instant, Partition};
 use quorate_transport::frame::Connection;
 use quorate_transport::uptime;

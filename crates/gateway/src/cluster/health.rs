@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use quorate_api::wire::{Condition, Pong};
+use quorate_call::wire::{Condition, Pong};
 use quorate_protocol::Instant;
 
 use super::shares::{HARMLESS_WAIT, Standing};

@@ -2,7 +2,7 @@
 //! See journal/network/which-cluster-a-gateway-serves.md.
 
 use parking_lot::Mutex;
-use quorate_api::wire::Welcome;
+use quorate_call::wire::Welcome;
 use serde::{Deserialize, Serialize};
 use tonic::Status;
 use xxhash_rust::xxh3::xxh3_64;

@@ -6,7 +6,7 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
-use quorate_api::wire::{self, Head, Reply, Request};
+use quorate_call::wire::{self, Head, Reply, Request};
 use quorate_protocol::Instant;
 use quorate_transport::frame::{Connection, Inbox, Outbox};
 use quorate_transport::uptime;

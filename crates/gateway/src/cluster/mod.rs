@@ -25,7 +25,7 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use quorate_api::wire::Chart;
+use quorate_call::wire::Chart;
 use quorate_protocol::{GroupId, Instant, NodeId, Partition, RegionId};
 use quorate_route::Error;
 use rustc_hash::FxHashMap;

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use prometheus::IntCounter;
-use quorate_api::wire::{Condition, Pong, Request, Welcome};
+use quorate_call::wire::{Condition, Pong, Request, Welcome};
 use quorate_protocol::{Instant, NodeId, Partition};
 use quorate_transport::{Reading, Readings};
 use tonic::Status;

@@ -14,8 +14,8 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_api::wire::{self, Foreign, Needs, Reply, Request};
-use quorate_api::{Answer, Order, failed_harmlessly, project_of};
+use quorate_call::wire::{self, Foreign, Needs, Reply, Request};
+use quorate_call::{Answer, Order, failed_harmlessly, project_of};
 use quorate_protocol::{GroupId, Instant, NodeId};
 use quorate_route::{Error, Holders, WRITE_LIFE};
 use quorate_transport::uptime;

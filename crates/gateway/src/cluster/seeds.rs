@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, bail};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use quorate_api::wire::{Chart, Head, Reply, Request, Welcome};
+use quorate_call::wire::{Chart, Head, Reply, Request, Welcome};
 use quorate_protocol::Partition;
 use quorate_transport::uptime;
 use rand::seq::IteratorRandom;

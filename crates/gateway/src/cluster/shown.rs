@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quorate_api::Sight;
+use quorate_call::Sight;
 use quorate_protocol::{GroupId, Instant};
 use quorate_route::{Holders, LagLimit, Showings};
 

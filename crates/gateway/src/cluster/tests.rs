@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use clap::{Args, FromArgMatches};
-use quorate_api::wire::{ChartedRegion, Head, Pong, Reply, Request, Welcome};
-use quorate_api::{Answer, Library, Method, Order};
+use quorate_call::wire::{ChartedRegion, Head, Pong, Reply, Request, Welcome};
+use quorate_call::{Answer, Library, Method, Order};
 use quorate_transport::frame::Connection;
 use quorate_txn::{Fate, Report};
 use tokio::io::AsyncReadExt;

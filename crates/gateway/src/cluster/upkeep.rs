@@ -3,10 +3,10 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use quorate_api::wire::{Condition, Pong, Reply, Request};
+use quorate_call::wire::{Condition, Pong, Reply, Request};
 use quorate_protocol::{Instant, NodeId, Partition, RegionId};
 use quorate_transport::uptime;
-use quorate_worker::chores;
+use quorate_turn::chores;
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 use tonic::Status;

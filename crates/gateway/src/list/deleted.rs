@@ -20,7 +20,7 @@ impl ListFile {
             return;
         }
         let (outcome, path) = (self.put_back(), self.path.display());
-        quorate_worker::chores::note("putting the commit list back", outcome.as_ref());
+        quorate_turn::chores::note("putting the commit list back", outcome.as_ref());
         match outcome {
             Ok(()) => tracing::warn!("the commit list {path} was deleted, and has been put back"),
             Err(why) => {

@@ -20,11 +20,10 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, anyhow, ensure};
 use quorate_protocol::Instant;
 use quorate_transport::uptime;
+use quorate_txn::CommitList;
 use rustix::fs::{FallocateFlags, OFlags, fallocate};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
-
-use quorate_txn::CommitList;
 
 use crate::cluster::ClusterId;
 pub use shared::List;
@@ -58,7 +57,7 @@ struct Header {
     head: u64,
     tail: u64,
     /// It is absent until a node has answered, and from the lists of version 12.
-    #[serde(deserialize_with = "quorate_api::wire::unless_absent")]
+    #[serde(deserialize_with = "quorate_call::wire::unless_absent")]
     owner: Option<Owner>,
 }
 

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use quorate_backup::Settings;
 use quorate_cluster::ClusterMap;
-use quorate_storage::{Store, chores};
+use quorate_storage::Store;
+use quorate_turn::chores;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 

@@ -13,9 +13,9 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use quorate_cluster::Member;
 use quorate_protocol::RegionId;
-use quorate_storage::chores;
 use quorate_storage::{Error, Store};
 use quorate_transport::peers::{Addresses, Arrivals};
+use quorate_turn::chores;
 use rand::seq::IteratorRandom;
 use tokio::task::spawn_blocking;
 

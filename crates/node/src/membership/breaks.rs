@@ -26,7 +26,7 @@ impl Membership {
 
     pub(super) async fn keep_noting_salvages(self: Arc<Self>) {
         while !self.node.workers.failure().has_happened() {
-            quorate_storage::chores::note("noting a salvage in the map", self.note_salvages().await);
+            quorate_turn::chores::note("noting a salvage in the map", self.note_salvages().await);
             tokio::time::sleep(LOOK_EVERY).await;
         }
     }

@@ -252,7 +252,7 @@ impl HomeKeeper {
             if here != *self.home.lock() && self.has_recovered(&readiness).await {
                 let (here, store) = (here.clone(), self.node.store.clone());
                 let save = move || {
-                    quorate_storage::chores::note(
+                    quorate_turn::chores::note(
                         "saving where this folder is",
                         here.save(&store).map(|()| here),
                     )

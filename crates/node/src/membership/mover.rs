@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use quorate_cluster::{ClusterMap, Place, SYSTEM_GROUP, Step, has_been_succeeded};
 use quorate_protocol::{Host, Mandate, NodeId, Shard};
-use quorate_storage::chores;
+use quorate_turn::chores;
 use quorate_worker::Driver;
 
 use super::Membership;

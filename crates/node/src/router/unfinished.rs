@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use prometheus::{IntGaugeVec, register_int_gauge_vec};
 use quorate_protocol::GroupId;
 use quorate_route::{ROUTE_TIMEOUT, Settler};
-use quorate_storage::chores;
+use quorate_turn::chores;
 use quorate_txn::spanning::{finish, settle};
 use quorate_worker::{Debt, Debts};
 use tokio::task::spawn_local;

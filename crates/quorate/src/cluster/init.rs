@@ -8,7 +8,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use quorate_api::Hash;
+use quorate_call::Hash;
 use quorate_node::{Config, Founder, Quorum, issue_certificate};
 use toml::toml;
 

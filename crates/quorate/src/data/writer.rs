@@ -332,7 +332,7 @@ mod tests {
         let delete = |id| pb::Mutation { operation: Some(Operation::Delete(key(id))), ..Default::default() };
         let (mutations, applied) = (Vec::from_iter((0..300).map(delete)), std::sync::Mutex::new(Vec::new()));
         let commit = |part: &[pb::Mutation]| {
-            let aborted: quorate_api::RpcStatus = prost::Message::decode(&[8, 10][..])?;
+            let aborted: quorate_port::RpcStatus = prost::Message::decode(&[8, 10][..])?;
             ensure!(part.len() <= 3, aborted);
             applied.lock().unwrap().extend_from_slice(part);
             let result = |it: &pb::Mutation| pb::MutationResult {

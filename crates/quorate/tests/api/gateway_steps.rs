@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
-use quorate_api::wire::{self, Head, Preface, Reply, Request};
-use quorate_api::{Library, Method, Order};
+use quorate_call::wire::{self, Head, Preface, Reply, Request};
+use quorate_call::{Library, Method, Order};
 use quorate_entity::pb;
 use quorate_entity::pb::commit_request::TransactionSelector;
 use quorate_lab::{Fault, NodeInfo};

@@ -82,12 +82,12 @@ async fn one_connection_of_http2_serves_all_of_a_proxys_clients() {
     };
 
     let commit = pb::CommitRequest { mode: 2, mutations: vec![add("a", 1)], ..Default::default() };
-    body_of("/v1/projects/mail:commit", quorate_api::PROTOBUF, token, &commit.encode_to_vec()).unwrap();
-    let found = body_of("/v1/projects/mail:lookup", quorate_api::PROTOBUF, token, &lookup("a")).unwrap();
+    body_of("/v1/projects/mail:commit", quorate_port::PROTOBUF, token, &commit.encode_to_vec()).unwrap();
+    let found = body_of("/v1/projects/mail:lookup", quorate_port::PROTOBUF, token, &lookup("a")).unwrap();
     assert_eq!(pb::LookupResponse::decode(&found[..]).unwrap().found.len(), 1);
     assert!(body_of("/livez", "", "x", &[]).is_some() && body_of("/admin/tokens", "", token, &[]).is_some());
     assert_eq!(body_of("/admin/tokens", "", "x", &[]), None);
-    assert_eq!(body_of("/v1/projects/mail:lookup", quorate_api::PROTOBUF, "x", &lookup("a")), None);
+    assert_eq!(body_of("/v1/projects/mail:lookup", quorate_port::PROTOBUF, "x", &lookup("a")), None);
 
     // That is `UNIMPLEMENTED`.
     let watch = exchange(secure, &request(1, "/grpc.health.v1.Health/Watch", GRPC, "x", &[]));

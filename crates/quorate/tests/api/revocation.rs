@@ -10,8 +10,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use prost::Message;
-use quorate_api::Hash;
 use quorate_api::admin::GroupLog;
+use quorate_call::Hash;
 use quorate_entity::pb;
 use quorate_lab::{Fault, NodeInfo};
 use rustls::{ClientConnection, StreamOwned};
@@ -39,7 +39,7 @@ impl Held {
         let tls = ClientConnection::new(Arc::new(config), "localhost".try_into().unwrap()).unwrap();
         let socket = TcpStream::connect(&secure.running.nodes[node].endpoint).unwrap();
         let mut stream = StreamOwned::new(tls, socket);
-        let kind = if path.starts_with("/admin") { "application/json" } else { quorate_api::PROTOBUF };
+        let kind = if path.starts_with("/admin") { "application/json" } else { quorate_port::PROTOBUF };
         let head = format!(
             "POST {path} HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {token}\r\n\
              Content-Type: {kind}\r\nContent-Length: {}\r\n\r\n",

@@ -71,7 +71,7 @@ impl Secure {
         let request = ureq::http::Request::builder()
             .method(method)
             .uri(uri)
-            .header("content-type", quorate_api::PROTOBUF);
+            .header("content-type", quorate_port::PROTOBUF);
         let request = credentials.iter().fold(request, |request, it| request.header("authorization", it));
         let request = origin.iter().fold(request, |request, origin| request.header("origin", *origin));
         agent.run(request.body(()).unwrap()).unwrap().status().as_u16()

@@ -7,8 +7,8 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use quorate_api::Hash;
 use quorate_api::admin::ListedToken;
+use quorate_call::Hash;
 use quorate_lab::{Fault, NodeInfo};
 use quorate_storage::{Options, Store};
 use rustls::pki_types::pem::PemObject;

@@ -325,7 +325,7 @@ async fn a_node_whose_clocks_stood_still_gives_no_stale_read_through_a_gateway()
 
 #[tokio::test]
 async fn a_node_answers_or_ignores_any_request_of_a_gateway_and_goes_on() {
-    use quorate_api::wire::{Head, Preface, Reply, Request, VERSION};
+    use quorate_call::wire::{Head, Preface, Reply, Request, VERSION};
 
     let (rig, mut random) = (Rig::start().await, fastrand::Rng::with_seed(1));
     let mut socket = tokio::net::TcpStream::connect(&rig.nodes[0].endpoint).await.unwrap();

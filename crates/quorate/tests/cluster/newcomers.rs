@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
-use quorate_api::Hash;
+use quorate_call::Hash;
 use quorate_lab::{Fault, Region};
 
 use crate::open::three_regions;

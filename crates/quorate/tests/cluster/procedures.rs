@@ -291,7 +291,7 @@ async fn a_salvage_of_three_lost_disks_brings_no_revoked_token_back() {
     let leaked = it.lose_a_revocation("write").await;
     let read = format!("get User/{} --snapshot --via eu-east --token {leaked}", it.ids.first().unwrap());
     it.refusal(&read, "list of tokens").await;
-    let id = quorate_api::Hash::of(leaked.as_bytes()).id();
+    let id = quorate_call::Hash::of(leaked.as_bytes()).id();
     assert!(it.refusal(SALVAGE, "--keep-tokens").await.contains(&id));
     it.refusal("token create heir --access read --all-projects --via eu-east", "No token can be made").await;
     it.insist(&format!("token revoke {id} --via eu-east")).await;

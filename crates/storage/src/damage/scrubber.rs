@@ -64,7 +64,7 @@ pub fn run(parts: &Parts) {
     while parts.engine.findings.alarm.wait_until(Instant::now() + rest)
         && parts.engine.check_writable().is_ok()
     {
-        rest = crate::chores::note("scrubbing", scrubber.work()).unwrap_or(10 * RETRY_AFTER);
+        rest = quorate_turn::chores::note("scrubbing", scrubber.work()).unwrap_or(10 * RETRY_AFTER);
     }
 }
 

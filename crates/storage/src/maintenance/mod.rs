@@ -12,10 +12,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use deleter::PacedDeleter;
 use parking_lot::{Condvar, Mutex};
-pub use segments::KEPT_IF_NEEDED_FOR;
-use space::Space;
 
 use crate::damage::scrubber;
 use crate::engine::layout::Family;
@@ -25,6 +22,9 @@ use crate::memory::budget::CacheBudget;
 use crate::parts::Parts;
 use crate::transfer::install;
 use crate::{Result, checkpoint};
+use deleter::PacedDeleter;
+pub use segments::KEPT_IF_NEEDED_FOR;
+use space::Space;
 
 /// How often a store that is in use is tidied.
 const ROUND: Duration = Duration::from_secs(1);
@@ -224,7 +224,7 @@ impl Maintenance {
                 }
                 let may_run = task.outlives_failure || self.parts.engine.check_writable().is_ok();
                 let rest = if may_run { (task.step)(self) } else { Ok(Rest::until_woken(Duration::ZERO)) };
-                let rest = crate::chores::note(task.name, rest).unwrap_or(Rest::exactly(IDLE_ROUND));
+                let rest = quorate_turn::chores::note(task.name, rest).unwrap_or(Rest::exactly(IDLE_ROUND));
                 (*earliest, *latest) = (Instant::now() + rest.least, Instant::now() + rest.most);
             }
             let next = schedule.iter().map(|(_, latest)| *latest).min().expect("there are tasks");

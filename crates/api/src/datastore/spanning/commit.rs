@@ -5,17 +5,18 @@ use std::rc::Rc;
 use std::time::Instant;
 
 use futures_util::future::{try_join, try_join_all};
+use quorate_call::errors;
+use quorate_call::order::misfit;
 use quorate_entity::{Check, Commit, Committed, Heed, Holder, Outcome, Read};
 use quorate_node::{Error, Router};
 use quorate_protocol::{GroupId, Txn, TxnId};
-use quorate_route::WRITE_LIFE;
+use quorate_route::{FREE_GROUPS, WRITE_LIFE};
 use quorate_txn::spanning::{self, Checked, Claim, Committer, Failure, Logs, Plan, States};
 use quorate_txn::{Fate, Reads, Step};
-use quorate_worker::{CommitRequest, Consistency, Debt, FREE_GROUPS, ReadRequest, SnapshotUse, uptime};
+use quorate_worker::{CommitRequest, Consistency, Debt, ReadRequest, SnapshotUse, uptime};
 use tonic::Status;
 
-use crate::datastore::gateway::misfit;
-use crate::datastore::{Call, errors};
+use crate::datastore::Call;
 use crate::transaction::{Handle, Open, TxnStatus};
 
 /// The node at which a commit runs.

@@ -5,6 +5,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::future::join_all;
+use quorate_call::message::{HEADER, Message};
+use quorate_call::{errors, message::splice};
 use quorate_entity::global::GlobalQuery;
 use quorate_entity::{Heed, Period, Read, Reply};
 use quorate_protocol::{Footprint, GroupId};
@@ -15,9 +17,8 @@ use tokio::time::timeout_at;
 use tonic::Status;
 
 use super::Kept;
-use crate::datastore::read::{join, splice};
-use crate::datastore::{Call, errors, global, read_time};
-use crate::message::{HEADER, Message};
+use crate::datastore::read::join;
+use crate::datastore::{Call, global, read_time};
 use crate::transaction::{Handle, Open};
 
 const MAX_WAIT_FOR_TIME: Duration = Duration::from_secs(1);

@@ -154,7 +154,7 @@ pub fn run(Args { keys, output, resume, no_wait, group_by_group, selection, comm
 }
 
 fn may_pass(error: &anyhow::Error) -> bool {
-    error.downcast_ref().is_some_and(quorate_api::RpcStatus::may_pass)
+    error.downcast_ref().is_some_and(quorate_port::RpcStatus::may_pass)
 }
 
 fn find_time(

@@ -87,7 +87,7 @@ fn read_slice(
 /// The position of the group for which a page has failed. A page fails only for its first group. Any reason counts as a
 /// stop, because no node can always tell that a group is lost.
 fn stopped_group(error: &anyhow::Error) -> Option<u128> {
-    let message = error.downcast_ref::<quorate_api::RpcStatus>()?.to_string();
+    let message = error.downcast_ref::<quorate_port::RpcStatus>()?.to_string();
     let (before, _) = message.split_once(" cannot be read: ")?;
     u128::from_str_radix(before.rsplit(' ').next()?, 16).ok()
 }

@@ -1,0 +1,97 @@
+//! A transaction that names a `previous_transaction` is a second run of the same work, so it begins only once the first
+//! run is known never to commit. Ruby's client runs a transaction again after a commit that is in doubt, and calls no
+//! `Rollback` first. See journal/bugs/bug-6400-a-retry-applies-a-transaction-twice.md.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use prost::Message as _;
+use quorate_entity::pb;
+use quorate_entity::pb::transaction_options::Mode;
+use quorate_txn::Handle;
+use tonic::{Code, Status};
+
+use crate::effect::cause_of;
+use crate::{Library, errors};
+
+/// The logs keep an outcome for a little longer than this, from its transaction's beginning.
+const MAX_AGE: Duration = Duration::from_secs(25 * 60);
+/// The running times of two nodes, or of a node and a gateway, differ by less than this.
+const MAX_SKEW: Duration = Duration::from_secs(60);
+
+/// The transaction that a new one is a retry of.
+pub struct Previous {
+    /// What its id says.
+    pub handle: Handle,
+    /// How long ago it has begun.
+    pub age: Duration,
+}
+
+/// The id that these options give as that of the previous transaction. It is empty if they give none.
+pub fn named_by(options: &pb::TransactionOptions) -> Bytes {
+    match &options.mode {
+        Some(Mode::ReadWrite(options)) => options.previous_transaction.clone(),
+        _ => Bytes::new(),
+    }
+}
+
+impl Previous {
+    /// The transaction with this `id`, if it may have written something, and the cluster can tell at the running time `now`.
+    /// Datastore takes the id as a mere hint, so any other id is no error.
+    pub fn of(id: &[u8], database: [&str; 2], now: u64) -> Option<Previous> {
+        let handle = Handle::parse(database, id).ok().filter(|it| !it.read_only)?;
+        let age = Duration::from_micros(now.saturating_sub(handle.begun));
+        let is_of_another_cluster = Duration::from_micros(handle.begun.saturating_sub(now)) > MAX_SKEW;
+        (age < MAX_AGE && !is_of_another_cluster).then_some(Previous { handle, age })
+    }
+
+    /// The encoded request that settles it.
+    pub fn rollback(&self, database: [&str; 2]) -> Bytes {
+        let ([project_id, database_id], transaction) =
+            (database.map(String::from), self.handle.to_bytes(database));
+        pb::RollbackRequest { project_id, database_id, transaction }.encode_to_vec().into()
+    }
+
+    /// Whether a retry may begin after the `Rollback` of its previous transaction has failed so. The code of a refusal is the
+    /// one after which no library runs the transaction again.
+    pub fn judge(library: Library, failure: Status) -> Result<(), Status> {
+        let is = |error: Status| failure.message() == error.message();
+        let why = match failure.code() {
+            Code::Unauthenticated => return Err(failure),
+            // A caller that may not write can apply nothing twice.
+            Code::PermissionDenied => return Ok(()),
+            // The caller has been told so before, and its program names that transaction on purpose.
+            _ if is(errors::has_committed()) && !library.may_retry_unasked() => return Ok(()),
+            _ if is(errors::has_committed()) || is(errors::turns_out_committed()) => {
+                "has committed. Do not run it again".into()
+            }
+            _ => format!(
+                "may have committed, or still may. Read the entities to find out. The cause: {}",
+                cause_of(&failure)
+            ),
+        };
+        Err(Status::unknown(format!(
+            "no transaction was begun, because the previous one that it names {why}."
+        )))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_txn::{Issuer, Terms};
+
+    use super::*;
+
+    #[test]
+    fn only_a_recent_read_write_transaction_of_this_database_and_cluster_is_settled() {
+        const MINUTE: u64 = 60_000_000;
+        let (mail, now) = (["mail", ""], 100 * MINUTE);
+        let is_settled = |database, minute, read_only| {
+            let (issuer, begun) = (Issuer::Gateway { list: [1; 8] }, minute * MINUTE);
+            let terms = Terms { issuer, begun, read_only, read_time: None, secret: [2; 16] };
+            Previous::of(&Handle::new(database, terms).to_bytes(database), mail, now).is_some()
+        };
+        assert_eq!([75, 76, 101, 102].map(|it| is_settled(mail, it, false)), [false, true, true, false]);
+        assert!(!is_settled(mail, 100, true) && !is_settled(["chat", ""], 100, false));
+    }
+}

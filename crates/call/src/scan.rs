@@ -1,0 +1,32 @@
+//! A request to list groups.
+
+use std::ops::RangeInclusive;
+
+use quorate_entity::scan::ScanGroupsRequest;
+use quorate_entity::{Invalid, Read, Scope};
+use quorate_protocol::GroupId;
+
+/// A page and its last group must fit in the 4 MiB that clients accept.
+const GROUP_BYTES: usize = 1 << 20;
+
+/// A checked request.
+pub struct Scan {
+    pub read: Read,
+    pub range: Option<RangeInclusive<GroupId>>,
+    pub groups: usize,
+    pub time: Option<u64>,
+    pub lists_messages: bool,
+}
+
+impl Scan {
+    pub fn new(scope: Scope, request: ScanGroupsRequest) -> Result<Scan, Invalid> {
+        let groups = if request.limit == 0 { usize::MAX } else { request.limit as usize };
+        let time = (request.read_time != 0).then_some(request.read_time);
+        let (range, lists_messages) = (request.range()?, time.is_some() && request.is_of_outboxes());
+        let read = match lists_messages {
+            true => Read::letters(scope, request)?,
+            false => Read::scan(scope, request)?.within(GROUP_BYTES),
+        };
+        Ok(Scan { read, range, groups, time, lists_messages })
+    }
+}
