@@ -16,17 +16,21 @@ pub struct Scan {
     pub groups: usize,
     pub time: Option<u64>,
     pub lists_messages: bool,
+    /// The group whose marks it lists, in place of a range.
+    pub receiver: Option<GroupId>,
 }
 
 impl Scan {
     pub fn new(scope: Scope, request: ScanGroupsRequest) -> Result<Scan, Invalid> {
         let groups = if request.limit == 0 { usize::MAX } else { request.limit as usize };
         let time = (request.read_time != 0).then_some(request.read_time);
-        let (range, lists_messages) = (request.range()?, time.is_some() && request.is_of_outboxes());
-        let read = match lists_messages {
-            true => Read::letters(scope, request)?,
-            false => Read::scan(scope, request)?.within(GROUP_BYTES),
+        let lists_messages = time.is_some() && request.is_of_outboxes() && !request.awaits_messages;
+        let range = request.range()?;
+        let (receiver, read) = match &request.marks_of {
+            Some(key) => Read::marks(scope, key, &request).map(|(group, read)| (Some(group), read))?,
+            None if lists_messages => (None, Read::letters(scope, request)?),
+            None => (None, Read::scan(scope, request)?.within(GROUP_BYTES)),
         };
-        Ok(Scan { read, range, groups, time, lists_messages })
+        Ok(Scan { read, range, groups, time, lists_messages, receiver })
     }
 }

@@ -22,7 +22,7 @@ use crate::message::{Key, Partition};
 use crate::query::{
     Aggregation, Continuation, Explain, Extent, Habits, History, Listing, Overlap, Query, Sequel,
 };
-use crate::queue::Underway;
+use crate::queue::{Underway, has_ever_sent};
 use crate::scan::ScanGroupsRequest;
 use crate::{Check, Heed, Invalid, Rows, Scope, codec, layout, pb};
 
@@ -184,6 +184,15 @@ impl Read {
         Read::of_tenant(tenant, receiver, Request::Underway(Box::new(Underway::Mark(sender)))).1
     }
 
+    /// Checks a scan's request for the [marks](crate::scan::Marks) of an encoded key's group, and returns that group with the read.
+    pub fn marks(scope: Scope, key: &[u8], request: &ScanGroupsRequest) -> Result<(GroupId, Read), Invalid> {
+        request.check()?;
+        let mut key = Key::parse(key)?;
+        scope.check_own(&mut key, true)?;
+        let marks = Underway::Marks(request.start_message.clone());
+        Ok(Read::of(scope, key.group()?, Request::Underway(Box::new(marks))))
+    }
+
     /// The read that makes a check for this project.
     pub fn check(tenant: Tenant, group: GroupId, check: Check) -> Read {
         Read::of_tenant(tenant, group, Request::Check(Box::new(check))).1
@@ -210,10 +219,17 @@ impl Read {
             Request::Scan(scan) => scan.rules_out(rows, self.options.group),
             Request::Underway(it) => match &**it {
                 Underway::Letters(scan, _) => scan.rules_out(rows, self.options.group),
-                Underway::Mark(_) => Ok(false),
+                Underway::Mark(_) | Underway::Marks(_) => Ok(false),
             },
             _ => Ok(false),
         }
+    }
+
+    /// Whether this true state of its group shows that the answer was empty in all earlier ones, which are then not needed.
+    pub fn was_always_empty<R: Rows>(&self, rows: &R) -> Result<bool, R::Error> {
+        let lists_letters =
+            matches!(&*self.request, Request::Underway(it) if matches!(**it, Underway::Letters(..)));
+        Ok(lists_letters && !has_ever_sent(rows)?)
     }
 
     fn of(scope: Scope, group: GroupId, request: Request) -> (GroupId, Read) {

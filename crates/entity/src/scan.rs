@@ -4,6 +4,7 @@
 
 use std::ops::{ControlFlow, RangeInclusive};
 
+use bytes::Bytes;
 use prost::Message;
 use quorate_protocol::GroupId;
 use serde::{Deserialize, Serialize};
@@ -70,6 +71,14 @@ pub struct ScanGroupsRequest {
     #[prost(bytes = "vec", tag = "12")]
     #[serde(skip)]
     pub start_message: Vec<u8>,
+    /// A scan of outboxes with a `read_time` lists no messages. It waits until all that were sent up to that time have arrived.
+    #[prost(bool, tag = "13")]
+    #[serde(skip)]
+    pub awaits_messages: bool,
+    /// The reply has only the [`Marks`] of this encoded key's group, from `start_message` on.
+    #[prost(bytes = "bytes", optional, tag = "14")]
+    #[serde(skip)]
+    pub marks_of: Option<Bytes>,
 }
 
 /// The first groups of the range, in the order of their positions. There may be none, although more follow.
@@ -93,6 +102,20 @@ pub struct ScanGroupsResponse {
     /// The `start_message` of the next request.
     #[prost(bytes = "vec", tag = "7")]
     pub next_message: Vec<u8>,
+    /// The answer to `marks_of`. It is missing until the cluster has been upgraded to version 14.
+    #[prost(message, optional, tag = "8")]
+    pub marks: Option<Marks>,
+}
+
+/// How far a group has taken the messages of each group that has ever sent it one.
+#[derive(Clone, PartialEq, Message)]
+pub struct Marks {
+    /// Each is the 16 bytes of a sender's position, and then some that change whenever a message arrives from that sender.
+    #[prost(bytes = "vec", repeated, tag = "1")]
+    pub marks: Vec<Vec<u8>>,
+    /// The `start_message` of the next request. It is empty after the last mark.
+    #[prost(bytes = "vec", tag = "2")]
+    pub next: Vec<u8>,
 }
 
 /// A group that has entities.

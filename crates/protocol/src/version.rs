@@ -34,6 +34,8 @@ pub enum Feature {
     SecretsInFiles,
     /// The cursor of an unfinished batch records the rest of its request.
     LongerCursors,
+    /// Nodes ask each other for a group's marks, and for the transactions that it has shared with other groups.
+    ReadsOfMarksAndSharedCommits,
     /// A refusal keeps its type on the way to a gateway or another node.
     TypedRefusals,
     /// A node refuses the direct commits that a client library may send twice.

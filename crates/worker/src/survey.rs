@@ -248,7 +248,7 @@ fn examine(
             quorate_entity::read_metered(&view, applied, &read, &Meter::allowing(Meter::BATCH_WORK))?
         && reply.answers(&read)
         && !reply.is_unfinished
-        && time.is_none_or(|time| reply.version <= time)
+        && (time.is_none_or(|time| reply.version <= time) || read.was_always_empty(&view)?)
     {
         return Ok(Some(reply));
     }

@@ -7,9 +7,11 @@ use prost::Message as _;
 use quorate_call::failed_harmlessly;
 use quorate_call::message::Message;
 use quorate_call::scan::Scan;
-use quorate_entity::scan::{OutboxSpan, Posted, ScanGroupsResponse};
+use quorate_entity::scan::{Marks, OutboxSpan, Posted, ScanGroupsResponse};
 use quorate_entity::{Read, Reply, pb};
 use quorate_node::PageSize;
+use quorate_protocol::GroupId;
+use quorate_protocol::version::Feature;
 use quorate_worker::{Consistency, ReadRequest, SnapshotUse};
 use tonic::Status;
 
@@ -28,7 +30,10 @@ fn corrupt(why: quorate_entity::Corrupt) -> Status {
 
 impl Call<'_> {
     pub(super) async fn scan(&self, scan: Scan) -> Result<Message, Status> {
-        let Scan { read, range, groups, time, lists_messages } = scan;
+        let Scan { read, range, groups, time, lists_messages, receiver } = scan;
+        if let Some(receiver) = receiver {
+            return self.list_marks(receiver, read, time).await;
+        }
         let Some(range) = range else { return Ok(Message::of(&ScanGroupsResponse::default())) };
         let has_waited = read.scans_outboxes();
         self.node.confirmed_stamp(self.deadline).await.map_err(failed_harmlessly)?;
@@ -62,6 +67,20 @@ impl Call<'_> {
         }
         let size = page.replies.iter().map(|reply| reply.body.len()).sum::<usize>() + end.encoded_len();
         join(&page.replies, size, |out| end.encode_raw(out))
+    }
+
+    async fn list_marks(&self, receiver: GroupId, read: Read, time: Option<u64>) -> Result<Message, Status> {
+        let mut response = ScanGroupsResponse::default();
+        if self.node.map().allows(Feature::ReadsOfMarksAndSharedCommits) {
+            if let Some(time) = time {
+                self.check_time_of_scan(time).await?;
+            }
+            let reply =
+                self.read_group(receiver, time.map_or(Consistency::Current, Consistency::At), read).await?;
+            let marks = Marks::decode(&reply.body[..]).ok().filter(|_| reply.is_sound());
+            response.marks = Some(marks.ok_or_else(|| corrupt(quorate_entity::Corrupt("a page of marks")))?);
+        }
+        Ok(Message::of(&response))
     }
 
     /// A scan may last for longer than an hour, and needs no history for the groups that stay as they were. So no time is too old.

@@ -19,7 +19,7 @@ use quorate_protocol::Slot;
 use serde::{Deserialize, Serialize};
 pub use span::OutboxSpan;
 pub use underway::Posted;
-pub(crate) use underway::Underway;
+pub(crate) use underway::{Underway, has_ever_sent};
 
 use crate::write::Unfinished;
 use crate::{Corrupt, Rows, codec};

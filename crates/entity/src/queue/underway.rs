@@ -10,21 +10,45 @@ use super::{Backlog, Letter, Position};
 use crate::meter::{Meter, cost};
 use crate::pb::mutation::Operation;
 use crate::rows::try_scan_metered;
-use crate::scan::ScanGroupsRequest;
+use crate::scan::{Marks, ScanGroupsRequest};
 use crate::short_bytes::ShortBytes;
 use crate::write::Verb;
 use crate::{Corrupt, Reply, Rows, codec, layout, pb};
 
 const FORMAT: u8 = 1;
+const MARKS_PER_PAGE: usize = 4096;
 const PAGE: &str = "a page of queued messages";
 
-/// One of the two reads that find them.
+/// One of the reads that find them.
 #[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Underway {
     /// The first letters of a group of this scan, from a [place](Posted::place) on.
     Letters(ScanGroupsRequest, Vec<u8>),
     /// A receiver's mark for this sender.
     Mark(GroupId),
+    /// A receiver's first marks, from that for the sender with this position on.
+    Marks(Vec<u8>),
+}
+
+/// Whether the group has ever sent a letter. Its first leaves a mark for no sender, which stays.
+pub(crate) fn has_ever_sent<R: Rows>(rows: &R) -> Result<bool, R::Error> {
+    Ok(rows.get(&layout::mark_row(GroupId::default()))?.is_some())
+}
+
+/// An encoded page of [`Marks`].
+fn read_marks<R: Rows>(rows: &R, from: &[u8], meter: &Meter) -> Result<Vec<u8>, R::Error> {
+    let range = ShortBytes::join(&[&[layout::MARK], from])..ShortBytes::join(&[&[layout::MARK + 1]]);
+    let mut page = Marks::default();
+    try_scan_metered(rows, &range, false, meter, |row, mark| {
+        let sender = &row[1..];
+        if page.marks.len() == MARKS_PER_PAGE {
+            page.next = sender.into();
+            return Ok(Break(()));
+        }
+        page.marks.extend((sender != GroupId::default().0).then(|| [sender, mark].concat()));
+        Ok(Continue(()))
+    })?;
+    Ok(page.encode_to_vec())
 }
 
 impl Underway {
@@ -38,6 +62,7 @@ impl Underway {
             Underway::Mark(sender) => {
                 return Ok(rows.get(&layout::mark_row(*sender))?.map(|it| it.to_vec()).unwrap_or_default());
             }
+            Underway::Marks(from) => return read_marks(rows, from, meter),
             Underway::Letters(..) if Backlog::of(rows)?.is_none() => return Ok(Vec::new()),
             Underway::Letters(scan, from) => (scan, from.strip_prefix(&group.0).unwrap_or_default()),
         };

@@ -93,18 +93,11 @@ impl Router {
         deadline: Instant,
     ) -> Result<Reply, Error> {
         let read = read.clone().for_group(group).within(ROOM_OF_ONE_GROUP);
-        match self
-            .read(
-                ReadRequest::new(
-                    group,
-                    time.map_or(Consistency::Current, Consistency::At),
-                    SnapshotUse::None,
-                    read,
-                ),
-                deadline,
-            )
-            .await
-        {
+        // Whoever waits for an outbox's letters cares only for those that are still there.
+        let with_time = if read.scans_outboxes() { Consistency::Closing } else { Consistency::At };
+        let request =
+            ReadRequest::new(group, time.map_or(Consistency::Current, with_time), SnapshotUse::None, read);
+        match self.read(request, deadline).await {
             Err(Error::Unavailable { why, sent }) => {
                 Err(Error::Unavailable { why: format!("group {group} cannot be read: {why}"), sent })
             }

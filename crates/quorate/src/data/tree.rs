@@ -84,7 +84,7 @@ pub fn each_batch(
         first_time = first_time.or(batch.read_time);
         let is_last = batch.more_results() != MoreResultsType::NotFinished;
         bytes += batch.encoded_len();
-        if !is_last && time.is_none() && bytes <= MAX_HELD_BYTES {
+        if !is_last && bytes <= MAX_HELD_BYTES {
             held.push(batch.encode_to_vec());
         } else {
             held.drain(..).try_for_each(|it| take(pb::QueryResultBatch::decode(&it[..])?.entity_results))?;

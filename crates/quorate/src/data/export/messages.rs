@@ -9,9 +9,8 @@ use quorate_entity::pb::mutation::Operation;
 use quorate_entity::scan::ScanGroupsRequest;
 use serde::{Deserialize, Serialize};
 
-use super::{Chunk, moment, pages};
+use super::{Chunk, moment, pages, senders};
 use crate::client::Client;
-use crate::output::remark;
 
 /// What those messages leave of the entities that they write: for each [name], a line, or nothing after a deletion.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -27,17 +26,16 @@ fn key_of(name: &str) -> Option<pb::Key> {
 }
 
 impl Messages {
-    /// Those that the export's own groups had queued for its own entities. The groups that cannot be read are added to `uncovered`.
+    /// Those that any group had queued for the export's entities. The groups that cannot be read are added to `uncovered`.
     pub fn find(
         client: &Client,
         keys: &[pb::Key],
         scan: &ScanGroupsRequest,
         uncovered: &mut Vec<u128>,
     ) -> Result<Messages> {
-        let (mut found, mut has_others, mut stopped) = (Messages::default(), false, Vec::new());
-        for senders in moment::scans(keys, scan)? {
-            let (kind, read_time, mut all) = (super::OUTBOX.into(), scan.read_time, Vec::new());
-            let request = ScanGroupsRequest { kind, read_time, ..senders };
+        let (mut found, mut stopped) = (Messages::default(), Vec::new());
+        for request in senders::scans(client, &scan.project_id, keys, scan.read_time, uncovered)? {
+            let mut all = Vec::new();
             stopped.extend(pages::each(client, &request, uncovered, |page| {
                 all.extend(page.messages.iter().filter_map(|it| it.operation.clone()));
                 true
@@ -51,20 +49,16 @@ impl Messages {
                 };
                 let key = key.context("the node has listed a message without its key")?;
                 let group = moment::group_of(&scan.project_id, &key)?;
-                if !scan.range()?.is_some_and(|range| range.contains(&group)) {
-                    has_others = true;
-                } else if is_selected(&key, keys, scan) {
+                if scan.range()?.is_some_and(|range| range.contains(&group)) && is_selected(&key, keys, scan)
+                {
                     let result = pb::EntityResult { entity, ..Default::default() };
                     found.0.insert(name(&key), String::from_utf8(Chunk::of(vec![result])?.lines)?);
                 }
             }
         }
-        if has_others {
-            remark!(
-                "This part has commits whose messages the other parts may lack, since each has its own time."
-            );
-        }
         uncovered.extend(stopped);
+        uncovered.sort_unstable();
+        uncovered.dedup();
         Ok(found)
     }
 

@@ -4,6 +4,7 @@ mod destination;
 mod messages;
 mod moment;
 mod pages;
+mod senders;
 
 use std::io::ErrorKind;
 use std::path::PathBuf;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use prost::Message;
+use quorate_backup::{parse_time, show_time};
 use quorate_entity::pb;
 use quorate_entity::scan::{ScanGroupsRequest, position};
 use quorate_json::Form;
@@ -31,7 +33,7 @@ const OUTBOX: &str = "__outbox__";
 ///
 /// Without a key, --database or --namespace, it writes the whole project. The result has every write that
 /// was acknowledged before the command began. It shows all groups at one time, and so no part of a transaction,
-/// and as if the messages that they had queued by then had arrived.
+/// and as if all messages that were queued by then had arrived.
 #[derive(clap::Args)]
 #[command(
     after_help = "Examples:\n  quorate export User/ada > ada.jsonl\n  quorate export --kind Message --output mail.jsonl"
@@ -52,6 +54,9 @@ pub struct Args {
     /// Show each group at its own moment. That needs no earlier states, but may hold part of a transaction over several groups, or a commit without its messages
     #[arg(long)]
     group_by_group: bool,
+    /// Show the groups at this time of the last hour, such as 2027-01-08T14:05:00Z. Give all parts of an export the same one
+    #[arg(long, value_name = "T", value_parser = parse_time, conflicts_with = "group_by_group")]
+    time: Option<u64>,
     #[command(flatten)]
     selection: Selection,
     #[command(flatten)]
@@ -86,12 +91,20 @@ impl Chunk {
     }
 }
 
-pub fn run(Args { keys, output, resume, no_wait, group_by_group, selection, common }: Args) -> Result<()> {
+pub fn run(
+    Args { keys, output, resume, no_wait, group_by_group, time, selection, common }: Args,
+) -> Result<()> {
     let keys = common.keys(&keys)?;
     keys.iter().try_for_each(tree::check_complete).context("to export a kind, use --kind")?;
     let (client, mut scan) =
         (common.target.connect()?, ScanGroupsRequest { with_entities: true, ..selection.request(&common) });
     ensure!(scan.kind != OUTBOX, "queued messages cannot be exported, but only what they write");
+    ensure!(time != Some(0), "--time must be in the last hour");
+    if time.is_none() && !group_by_group && (position(&scan.start)? > 0 || !scan.end.is_empty()) {
+        remark!(
+            "This part has its own time, so a transaction may be split between parts. Give them all one --time."
+        );
+    }
     let mut destination =
         Destination::open(output.as_deref(), &scan, Flags { no_wait, group_by_group }, resume)?;
     let arrived = if no_wait { Ok(Vec::new()) } else { await_messages(&client, &common.project) };
@@ -106,7 +119,17 @@ pub fn run(Args { keys, output, resume, no_wait, group_by_group, selection, comm
         if group_by_group {
             destination.give_up_time();
         } else {
-            scan.read_time = destination.time(|| find_time(&client, &keys, &scan, &mut uncovered))?;
+            scan.read_time = destination.time(|| match time {
+                Some(time) => Ok(time),
+                // A read of one group shows one state by itself, and only messages are matched to it by time.
+                None if keys.len() == 1 && no_wait => Ok(0),
+                None => moment::covering(&client, moment::scans(&keys, &scan)?, &mut uncovered),
+            })?;
+            ensure!(
+                time.is_none_or(|time| time == scan.read_time),
+                "the interrupted export had the time {}. Repeat that, or leave out --resume to begin again",
+                show_time(scan.read_time)
+            );
         }
         if scan.read_time != 0 && !no_wait && arrived.is_ok() && destination.lacks_messages() {
             match Messages::find(&client, &keys, &scan, &mut uncovered) {
@@ -127,7 +150,7 @@ pub fn run(Args { keys, output, resume, no_wait, group_by_group, selection, comm
     let exported = proceeding.and_then(|()| {
         for _ in 1..tree::MAX_READINGS {
             match export(&mut destination) {
-                Err(error) if has_lost_its_time(&error) && destination.begin_again()? => {}
+                Err(error) if has_lost_its_time(&error) && time.is_none() && destination.begin_again()? => {}
                 ended => return ended,
             }
         }
@@ -157,20 +180,10 @@ fn may_pass(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_some_and(quorate_port::RpcStatus::may_pass)
 }
 
-fn find_time(
-    client: &Client,
-    keys: &[pb::Key],
-    scan: &ScanGroupsRequest,
-    uncovered: &mut Vec<u128>,
-) -> Result<u64> {
-    if keys.len() == 1 { Ok(0) } else { moment::covering(client, moment::scans(keys, scan)?, uncovered) }
-}
-
 /// A queued message is an entity only once it has arrived. Any group may have sent one to those that are exported.
 /// Returns the stopped groups, which cannot tell.
 fn await_messages(client: &Client, project: &str) -> Result<Vec<u128>> {
-    let (project_id, kind) = (project.into(), OUTBOX.into());
-    let request = ScanGroupsRequest { project_id, kind, start: vec![0], ..Default::default() };
+    let request = senders::all_outboxes(project, 0);
     let stopped = pages::each(client, &request, &[], |page| {
         if !page.has_waited {
             remark!("Until `quorate cluster upgrade`, an export lacks the messages that are still queued.");

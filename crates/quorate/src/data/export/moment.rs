@@ -50,14 +50,21 @@ pub fn group_of(project: &str, key: &pb::Key) -> Result<GroupId> {
 }
 
 fn scan_of(project: &str, key: &pb::Key) -> Result<ScanGroupsRequest> {
-    let group = group_of(project, key)?;
-    let end = u128::from_be_bytes(group.0).checked_add(1);
-    Ok(ScanGroupsRequest {
-        start: group.0.into(),
-        end: end.map(|end| end.to_be_bytes().into()).unwrap_or_default(),
+    let all = ScanGroupsRequest {
         project_id: project.into(),
         all_databases: true,
         all_namespaces: true,
         ..Default::default()
-    })
+    };
+    Ok(only(group_of(project, key)?, all))
+}
+
+/// The same scan of only this group.
+pub fn only(group: GroupId, scan: ScanGroupsRequest) -> ScanGroupsRequest {
+    let end = u128::from_be_bytes(group.0).checked_add(1);
+    ScanGroupsRequest {
+        start: group.0.into(),
+        end: end.map(|end| end.to_be_bytes().into()).unwrap_or_default(),
+        ..scan
+    }
 }
