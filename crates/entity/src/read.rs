@@ -3,6 +3,7 @@
 mod evaluate;
 mod period;
 mod reply;
+mod shared;
 
 use std::sync::Arc;
 
@@ -15,6 +16,7 @@ use smallvec::SmallVec;
 pub use self::evaluate::{Unanswered, compare_evaluations, evaluate_once, read, read_metered};
 pub use self::period::Period;
 pub use self::reply::Reply;
+pub use self::shared::shared_of;
 use crate::error::require;
 use crate::lookup::{LookupKeys, count_earlier_replies, defer};
 use crate::mask::Mask;

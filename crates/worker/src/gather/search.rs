@@ -1,11 +1,12 @@
 //! Searching a snapshot of many groups, on a background thread.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 
-use quorate_entity::global::{Change, Collector, GlobalQuery, IndexRange, Part, Realm, Step};
-use quorate_entity::{Meter, Signal, version_of};
+use quorate_entity::global::{Change, Collector, GlobalQuery, IndexRange, Part, Realm, Side, Step, Straddle};
+use quorate_entity::{Meter, Signal, shared_of, version_of};
+use quorate_protocol::version::Feature;
 use quorate_protocol::{Disk, GroupId, Shard, Slot};
 use quorate_storage::{Error, Reach, Store, View};
 use rustc_hash::FxHashSet;
@@ -20,6 +21,9 @@ const MAX_CACHED_GROUPS: usize = 2048;
 
 /// So many of an empty group's last entries are searched for a write, which tells whose the group is.
 const ENTRIES_TO_TELL_BY: usize = 64;
+
+/// So many of a group's shared commits since the last batch are told apart. Each takes an earlier state of the group.
+const SHARED_COMMITS_TO_TELL: usize = 8;
 
 /// One batch of a query at one node.
 #[derive(Clone)]
@@ -46,6 +50,8 @@ pub struct Found {
     /// For those of them that indexes have shown.
     pub receipts: Vec<Receipt>,
     pub carried: Carried,
+    /// The transactions that have changed results since the batch before, once the cluster's version lets nodes tell of those.
+    pub straddle: Option<Straddle>,
     /// The groups whose states in the snapshot were later than the query's time.
     pub rewound: Vec<GroupId>,
     /// No state on which the part rests has a higher version, whether or not it has results.
@@ -340,12 +346,22 @@ impl Run<'_> {
         if earlier.time != query.time() {
             changed.extend(earlier.rewound.iter().chain(&self.found.rewound));
         }
+        let may_tell = self.search.shared.directory.map().allows(Feature::ReadsOfMarksAndSharedCommits);
+        let is_at_one_time = earlier.time.is_some() && earlier.time == query.time();
+        let mut straddle = (may_tell && !is_at_one_time).then(Straddle::default);
         for group in changed {
-            if !self.covers(group) || astride.is_some_and(|astride| astride != group) {
+            let may_be_astride = astride.is_none_or(|astride| astride == group);
+            if !self.covers(group) || (!may_be_astride && straddle.is_none()) {
                 continue;
             }
             let ending = &Ending::of(group);
             let Some((present, _)) = self.view_unless_foreign(group, true).map_err(ending)? else { continue };
+            if let Some(straddle) = &mut straddle {
+                self.note_shared_commits(earlier, &present, straddle)?;
+            }
+            if !may_be_astride {
+                continue;
+            }
             let shown = match carried.remove(&group) {
                 Some(shown) => shown,
                 None => Some(Arc::new(self.at(earlier.time, self.view(earlier, group).map_err(ending)?.0)?)),
@@ -362,7 +378,53 @@ impl Run<'_> {
         }
         // The earlier states are all let go if they become too many, which may have happened meanwhile.
         watches.iter().try_for_each(|watch| watch.weight().map(drop)).ok_or(Ending::Overrun)?;
-        self.found.carried = carried;
+        (self.found.carried, self.found.straddle) = (carried, straddle);
         Ok(())
+    }
+
+    /// Notes the transactions over several groups that lie between the last batch's state of a group and this one's, on each side of
+    /// the cursor where its results differ.
+    fn note_shared_commits(&self, earlier: &Session, present: &View, straddle: &mut Straddle) -> Result<(), Ending> {
+        let (query, group) = (&self.search.query, present.group());
+        let ending = &Ending::of(group);
+        let shared = |view: &View| shared_of(view).map_err(ending);
+        let version = |view: &View| Ok(version_of(view).map_err(ending)?.unwrap_or(0));
+        let last = self.view(earlier, group).map_err(ending)?.0;
+        let first_time = earlier.time.into_iter().chain(query.time()).min().unwrap_or(u64::MAX);
+        if shared(&last)? == shared(present)? && shared(present)? <= first_time {
+            return self.check_time();
+        }
+        let newest = if version(&last)? > version(present)? { last.clone() } else { present.clone() };
+        let states = [self.at(earlier.time, last)?, self.at(query.time(), present.clone())?];
+        let since = version(&states[0])?.min(version(&states[1])?);
+        let latest = shared(&states[0])?.max(shared(&states[1])?);
+        let mut sides = Vec::new();
+        for side in [Side::Behind, Side::Ahead].into_iter().filter(|_| latest > since) {
+            let digest = |state| query.digest_on(side, group, state, self.meter).map_err(ending);
+            sides.extend((digest(&states[0])? != digest(&states[1])?).then_some(side));
+        }
+        if !sides.is_empty() {
+            for versions in self.shared_commits(&newest, since, latest).map_err(ending)? {
+                sides.iter().for_each(|&side| straddle.add(side, versions.clone()));
+            }
+        }
+        self.check_time()
+    }
+
+    /// The versions of a group's shared commits after `since`, of which `latest` is the last. A head names only one, so each earlier one
+    /// is taken from the state before. Where that is not to be had, one range stands for all the rest.
+    fn shared_commits(&self, view: &View, since: u64, mut latest: u64) -> Result<Vec<RangeInclusive<u64>>, Error> {
+        let mut found = Vec::new();
+        while latest > since {
+            let may_go_back = found.len() < SHARED_COMMITS_TO_TELL;
+            let before = may_go_back.then(|| self.store.view_at(view, latest - 1, self.is_over));
+            let Some(before) = before.transpose()?.flatten() else {
+                found.push(since + 1..=latest);
+                break;
+            };
+            found.push(latest..=latest);
+            latest = shared_of(&before)?;
+        }
+        Ok(found)
     }
 }

@@ -10,6 +10,7 @@ mod index;
 mod merge;
 mod metadata;
 mod realm;
+mod straddle;
 mod within;
 
 pub use bearing::{Bearing, Cutoff};
@@ -21,6 +22,7 @@ pub(super) use metadata::Metadata;
 use quorate_protocol::{Footprint, GroupId, Tenant};
 pub use realm::Realm;
 use serde::{Deserialize, Serialize};
+pub use straddle::{Side, Straddle};
 pub use within::Change;
 
 use super::parse::Extent;
@@ -195,6 +197,11 @@ impl GlobalQuery {
     /// A client can forge it.
     pub fn note(&self) -> Option<&[u8]> {
         self.listing().continuation.as_ref().filter(|_| self.is_batch()).map(|_| &self.listing().trailer[..])
+    }
+
+    /// Whether its client keeps the cursors of unfinished batches from its program.
+    pub fn hides_cursors(&self) -> bool {
+        !self.listing().has_open_cursors
     }
 
     /// The same query, for when nobody knows any more which states its earlier batches have shown. It is answered only if

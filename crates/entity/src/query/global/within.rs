@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 
 use quorate_protocol::GroupId;
 
-use super::{GlobalQuery, Metadata, Namespace, row_prefix};
+use super::{GlobalQuery, Metadata, Namespace, Side, row_prefix};
 use crate::head::HeadSummary;
 use crate::message::Key;
 use crate::ordered::{self, Edge, KEY};
@@ -17,6 +17,9 @@ use crate::rows::try_scan;
 use crate::short_bytes::ShortBytes;
 use crate::stored::Stored;
 use crate::{Meter, Rows};
+
+/// The hash of no results.
+const NOTHING: [u8; 16] = [0; 16];
 
 /// How a change of a group bears on a query that has shown it in an earlier batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -172,27 +175,28 @@ impl GlobalQuery {
         present: &R,
         meter: &Meter,
     ) -> Result<Change, R::Error> {
-        const NOTHING: [u8; 16] = [0; 16];
-        let Listing { query, continuation, .. } = self.listing();
-        let first = continuation.as_ref().map_or(&query.start, |rest| &rest.past.start);
-        let digest = |rows: &R, start: &Edge, end: &Edge| {
-            let Some(root) = self.namespace.root_of(rows, group, self.stored_kind())? else {
-                return Ok(NOTHING);
-            };
-            let local = Query { start: start.clone(), end: end.clone(), ..query.clone() }.within(&root);
-            let head = HeadSummary::load(rows)?;
-            self.listing().digest_of(&mut Searcher::new(rows, &head.indexes, meter), &local)
-        };
+        let digest = |rows, side| self.digest_on(side, group, rows, meter);
         if let Some(shown) = shown
-            && digest(shown, first, &query.start)? == digest(present, first, &query.start)?
+            && digest(shown, Side::Behind)? == digest(present, Side::Behind)?
         {
             return Ok(Change::Followed);
         }
-        let ahead = shown.map_or(Ok(NOTHING), |shown| digest(shown, &query.start, &query.end))?;
+        let ahead = shown.map_or(Ok(NOTHING), |shown| digest(shown, Side::Ahead))?;
         Ok(match ahead {
-            _ if ahead != digest(present, &query.start, &query.end)? => Change::Breaking,
+            _ if ahead != digest(present, Side::Ahead)? => Change::Breaking,
             NOTHING => Change::Passed,
             _ => Change::Unseen,
         })
+    }
+
+    /// A hash of the results that one state of a group has on this side of the cursor.
+    pub fn digest_on<R: Rows>(&self, side: Side, group: GroupId, rows: &R, meter: &Meter) -> Result<[u8; 16], R::Error> {
+        let Some(root) = self.namespace.root_of(rows, group, self.stored_kind())? else { return Ok(NOTHING) };
+        let Listing { query, continuation, .. } = self.listing();
+        let first = continuation.as_ref().map_or(&query.start, |rest| &rest.past.start);
+        let (start, end) = if side == Side::Behind { (first, &query.start) } else { (&query.start, &query.end) };
+        let local = Query { start: start.clone(), end: end.clone(), ..query.clone() }.within(&root);
+        let head = HeadSummary::load(rows)?;
+        self.listing().digest_of(&mut Searcher::new(rows, &head.indexes, meter), &local)
     }
 }
