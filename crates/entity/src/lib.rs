@@ -96,7 +96,9 @@ pub use message::wire::put_bytes;
 pub use meter::{Meter, Pauses, Signal, Stopped};
 pub use query::{Continuation, CursorNote, Explain, Habits, Overlap, global, with_metrics};
 pub use queue::{Backlog, OutboxPage, Parcel, Position};
-pub use read::{Period, Read, Reply, Unanswered, compare_evaluations, evaluate_once, read, read_metered, shared_of};
+pub use read::{
+    Period, Read, Reply, Unanswered, compare_evaluations, evaluate_once, read, read_metered, shared_of,
+};
 pub use read_set::ReadSet;
 pub use restored::{founding_head, is_of_queue, version_of};
 pub use rows::{Changes, MemoryRows, RowChange, Rows, Visit, memory_of_change, scan_changed, within};

@@ -9,13 +9,12 @@ use std::task::{Context, Poll};
 
 use futures_util::FutureExt;
 use quorate_protocol::{
-    Answer, Batch, Footprint, Freshness, GroupId, Host, IfAlone, Instant, Job, Lane, Message, NodeId, Notice,
-    Partition, ReadStamp, RegionSet, Saved, Seq, Settings, Shard, Slot, Ticket,
+    Answer, Batch, GroupId, Host, Instant, Job, Lane, Message, NodeId, Notice, Partition, RegionSet, Saved,
+    Seq, Settings, Shard, Slot, Ticket,
 };
 use quorate_storage::{Error, Reach};
 use quorate_transport::bulk::spare_laggards;
 use quorate_transport::session::{Encoded, Session};
-use quorate_transport::stamp_by_boot_clock;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Notify, oneshot};
 use tokio::task::spawn_local;
@@ -255,7 +254,12 @@ impl Driver {
 
     /// Whether a current read that has just been answered from the state after `slot` may leave now. These are the two
     /// questions of any read, in one step. An answer that comes later is dropped.
-    pub(crate) fn is_current(&self, group: GroupId, slot: Slot, reads: Footprint, stamp: ReadStamp) -> bool {
+    pub(crate) fn ask_both_at_once(
+        &self,
+        (group, slot): (GroupId, Slot),
+        is_fresh: impl FnOnce(&mut Host, Instant, Ticket),
+        is_confirmed: impl FnOnce(&mut Host, Instant, Ticket),
+    ) -> bool {
         !self.shared.failure.has_happened()
             && self.step(|State { host, last_ticket, .. }, now| {
                 *last_ticket += 1;
@@ -263,10 +267,10 @@ impl Driver {
                 let is_readable = |host: &mut Host| {
                     host.output().answers.pop_if(|it| *it == (ticket, Answer::Readable)).is_some()
                 };
-                host.read(now, ticket, group, Freshness::Current, reads, stamp_by_boot_clock(stamp));
+                is_fresh(host, now, ticket);
                 // The protocol has spoken of its applied state, which must be the one that was read.
                 is_readable(host) && host.confirmed(group) == Some((slot, true)) && {
-                    host.confirm(now, ticket, group, slot, IfAlone::Wait);
+                    is_confirmed(host, now, ticket);
                     is_readable(host)
                 }
             })

@@ -13,12 +13,13 @@
 //! A read that ends within its budget is evaluated once more as a check, which takes as long again. A long read
 //! has another thread for that (`long_read`).
 
-use std::pin::Pin;
+use std::future::{Ready, ready};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::future::{Either, LocalBoxFuture};
 use quorate_admission::{Class, Limit, Rejected, Request};
 use quorate_entity::{Meter, Read, Reply, Signal, Stopped, Unanswered, read_metered};
 use quorate_protocol::Tenant;
@@ -77,15 +78,11 @@ fn pace(taken: Duration, time: Duration) -> Signal {
     }
 }
 
-/// The rest of a read that could not be finished on the spot. It yields the reply, and the view that it came from.
-type PendingRead<'a> = Pin<Box<dyn Future<Output = Result<(Reply, View), AttemptError>> + 'a>>;
+/// A reply, and the view that it came from.
+type Evaluated = Result<(Reply, View), AttemptError>;
 
-/// How far a read has got on the worker. The rest is boxed, so that the future of an ordinary read stays small.
-#[allow(clippy::large_enum_variant, reason = "the large one is the usual one")]
-pub enum Evaluation<'a> {
-    Done(Reply, View),
-    Pending(PendingRead<'a>),
-}
+/// A read that is either done, or goes on elsewhere. The rest is boxed, so that the future of an ordinary read stays small.
+type Evaluation<'a> = Either<Ready<Evaluated>, LocalBoxFuture<'a, Evaluated>>;
 
 impl Worker {
     /// Answers a read from a view. What is left pending stops at the deadline, or when it is dropped.
@@ -108,14 +105,14 @@ impl Worker {
                             && reply.wish.is_none() =>
                     {
                         self.shared.store.offer_listing(&view, &request.read, &reply);
-                        return Ok(Evaluation::Done(reply, view));
+                        return Ok(Either::Left(ready(Ok((reply, view)))));
                     }
                     Err(Error::WouldBlock) => Err(Some(view)),
                     result => Ok((self.or_fail(result)?, view)),
                 }
             }
         };
-        Ok(Evaluation::Pending(Box::pin(self.go_on(request, from_memory, short, deadline))))
+        Ok(Either::Right(Box::pin(self.go_on(request, from_memory, short, deadline))))
     }
 
     /// For a read that is cold, long or large. `from_memory` is what has come of it so far, or if that needed the

@@ -384,7 +384,12 @@ impl Run<'_> {
 
     /// Notes the transactions over several groups that lie between the last batch's state of a group and this one's, on each side of
     /// the cursor where its results differ.
-    fn note_shared_commits(&self, earlier: &Session, present: &View, straddle: &mut Straddle) -> Result<(), Ending> {
+    fn note_shared_commits(
+        &self,
+        earlier: &Session,
+        present: &View,
+        straddle: &mut Straddle,
+    ) -> Result<(), Ending> {
         let (query, group) = (&self.search.query, present.group());
         let ending = &Ending::of(group);
         let shared = |view: &View| shared_of(view).map_err(ending);
@@ -413,7 +418,12 @@ impl Run<'_> {
 
     /// The versions of a group's shared commits after `since`, of which `latest` is the last. A head names only one, so each earlier one
     /// is taken from the state before. Where that is not to be had, one range stands for all the rest.
-    fn shared_commits(&self, view: &View, since: u64, mut latest: u64) -> Result<Vec<RangeInclusive<u64>>, Error> {
+    fn shared_commits(
+        &self,
+        view: &View,
+        since: u64,
+        mut latest: u64,
+    ) -> Result<Vec<RangeInclusive<u64>>, Error> {
         let mut found = Vec::new();
         while latest > since {
             let may_go_back = found.len() < SHARED_COMMITS_TO_TELL;

@@ -33,7 +33,9 @@ impl Straddle {
             ranges.push(versions);
         }
         if ranges.len() > MAX_RANGES {
-            *ranges = Vec::from_iter(ranges.drain(..).reduce(|a, b| *a.start().min(b.start())..=*a.end().max(b.end())));
+            *ranges = Vec::from_iter(
+                ranges.drain(..).reduce(|a, b| *a.start().min(b.start())..=*a.end().max(b.end())),
+            );
         }
     }
 
@@ -45,7 +47,8 @@ impl Straddle {
     /// Whether one transaction may be on both sides.
     pub fn is_torn(&self) -> bool {
         let sides = self.0.iter().enumerate();
-        let mut all = Vec::from_iter(sides.flat_map(|(side, ranges)| ranges.iter().map(move |it| (it, side))));
+        let mut all =
+            Vec::from_iter(sides.flat_map(|(side, ranges)| ranges.iter().map(move |it| (it, side))));
         all.sort_unstable_by_key(|(range, _)| range.start());
         let mut reached = [None; 2];
         all.into_iter().any(|(range, side)| {
@@ -65,7 +68,8 @@ mod tests {
         for _ in 0..2000 {
             let (mut straddle, mut versions) = (Straddle::default(), [0_u64; 2]);
             for _ in 0..rng.usize(..8) {
-                let (side, start, mut part) = ([Side::Behind, Side::Ahead][rng.usize(..2)], rng.u64(..40), Straddle::default());
+                let (side, start, mut part) =
+                    ([Side::Behind, Side::Ahead][rng.usize(..2)], rng.u64(..40), Straddle::default());
                 let range = start..=start + rng.u64(..2) * rng.u64(..12);
                 range.clone().for_each(|it| versions[side as usize] |= 1 << it);
                 part.add(side, range);

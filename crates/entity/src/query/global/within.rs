@@ -190,11 +190,18 @@ impl GlobalQuery {
     }
 
     /// A hash of the results that one state of a group has on this side of the cursor.
-    pub fn digest_on<R: Rows>(&self, side: Side, group: GroupId, rows: &R, meter: &Meter) -> Result<[u8; 16], R::Error> {
+    pub fn digest_on<R: Rows>(
+        &self,
+        side: Side,
+        group: GroupId,
+        rows: &R,
+        meter: &Meter,
+    ) -> Result<[u8; 16], R::Error> {
         let Some(root) = self.namespace.root_of(rows, group, self.stored_kind())? else { return Ok(NOTHING) };
         let Listing { query, continuation, .. } = self.listing();
         let first = continuation.as_ref().map_or(&query.start, |rest| &rest.past.start);
-        let (start, end) = if side == Side::Behind { (first, &query.start) } else { (&query.start, &query.end) };
+        let (start, end) =
+            if side == Side::Behind { (first, &query.start) } else { (&query.start, &query.end) };
         let local = Query { start: start.clone(), end: end.clone(), ..query.clone() }.within(&root);
         let head = HeadSummary::load(rows)?;
         self.listing().digest_of(&mut Searcher::new(rows, &head.indexes, meter), &local)

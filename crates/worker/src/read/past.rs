@@ -11,7 +11,7 @@ use crate::{AttemptError, ReadRequest, Worker};
 
 impl Worker {
     /// A view of the group as it was at `time`, and the slot that must be confirmed before it is shown. The replica must be current.
-    pub(crate) async fn view_at(
+    pub(super) async fn view_at(
         &self,
         request: &ReadRequest,
         time: u64,

@@ -15,14 +15,14 @@ use quorate_storage::{Reach, View};
 use crate::evaluate::LARGE_REPLY;
 use crate::snapshots::Reader;
 use crate::turns::Place;
-use crate::{AttemptError, Driver, ReadRequest, ReadResult, SnapshotId, SnapshotUse, Worker};
+use crate::{AttemptError, Driver, ReadRequest, ReadResult, SnapshotUse, Worker};
 
 /// The most transactions that one lookup executes, and the most work that it does itself, in about nanoseconds.
 const MAX_AHEAD: usize = 64;
 const MAX_WORK: u64 = 96 << 10;
 
 impl Worker {
-    pub(crate) async fn read_provisionally(
+    pub(super) async fn read_provisionally(
         &self,
         request: &Arc<ReadRequest>,
         deadline: Instant,
@@ -57,12 +57,8 @@ impl Worker {
             let turn = place.map(Place::keep);
             if let Some((reply, view)) = self.look_ahead(driver, request) {
                 self.meters.borrow_mut().reads += 1;
-                let kept = (snapshot == SnapshotUse::Keep).then(|| {
-                    let number =
-                        self.snapshots.borrow_mut().keep((view, 0), tenant, Reader::Transaction, turn);
-                    SnapshotId { node: self.options().me, partition, number }
-                });
-                return Ok((reply, kept));
+                let keep = || self.keep_snapshot(request, (view, 0), Reader::Transaction, turn);
+                return Ok((reply, (snapshot == SnapshotUse::Keep).then(keep)));
             }
         }
         self.read_own_group(&Arc::new(request.with(|it| it.snapshot = snapshot)), deadline).await

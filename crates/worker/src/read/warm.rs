@@ -5,33 +5,34 @@
 
 use quorate_admission::Class;
 use quorate_entity::{Meter, Read, Reply, read_metered};
-use quorate_protocol::{Freshness, GroupId, Head, ReadStamp};
-use quorate_storage::Reach;
+use quorate_protocol::{GroupId, Head, ReadStamp};
 
+use super::plan::ReadPlan;
+use super::steps::Reading;
 use crate::Worker;
 use crate::evaluate::ORDINARY;
 
 impl Worker {
     /// The answer to a current read outside a transaction, if it is warm. The caller must count the reply's memory.
     ///
-    /// The protocol is asked last, so that it does not count a read twice which turns out to be cold.
+    /// Nothing else happens on this thread meanwhile, so the steps may come in another order. The protocol is asked last, so that
+    /// it does not count a read twice which turns out to be cold.
     pub fn read_warm(&self, group: GroupId, read: &Read, stamp: ReadStamp) -> Option<Reply> {
-        let partition = self.options().partition_of(group);
-        let is_free = self.driver(partition).is_here()
+        let (driver, plan) = (self.driver(self.options().partition_of(group)), ReadPlan::CURRENT);
+        let is_free = driver.is_here()
             && self.check_in_service().is_ok()
             && self.admission().debt(Class::HeavyRead, read.tenant()).is_none();
-        let driver = is_free.then(|| self.driver(partition))?;
-        let slot = driver.settled_slot(group)?;
+        let slot = is_free.then(|| driver.settled_slot(group))??;
+        let reading = Reading { worker: self, driver, group, read, plan };
         let may_serve =
             |head: Head| head.applied == slot && head.lease_regions.contains(self.options().me.region);
-        let store = &self.shared.store;
-        let mut reply = match store.cached_listing(group, read) {
+        let mut reply = match reading.kept_reply() {
             Some((reply, head)) => may_serve(head).then_some(reply)?,
             None => {
-                let view = store.view(group, Reach::Memory).ok().filter(|view| may_serve(view.head()))?;
+                let view = reading.present_view().ok().filter(|view| may_serve(view.head()))?;
                 let reply = read_metered(&view, slot, read, &Meter::allowing(ORDINARY)).ok()?.ok()?;
                 (reply.wish.is_none() && view.group() == group).then_some(())?;
-                store.offer_listing(&view, read, &reply);
+                self.shared.store.offer_listing(&view, read, &reply);
                 reply
             }
         };
@@ -39,11 +40,15 @@ impl Worker {
         let is_answered = is_whole
             && !reply.is_unfinished
             && !self.may_follow_lost_writes(group, read, &reply)
-            && driver.is_current(group, reply.slot, read.footprint(), stamp)
+            && driver.ask_both_at_once(
+                (group, reply.slot),
+                reading.is_fresh(plan.freshness?, stamp),
+                reading.is_confirmed(reply.slot),
+            )
             && read.is_meant_for(group, false)
             && reply.answers(read);
         self.meters.borrow_mut().reads += usize::from(is_answered);
-        reply.holds_until = self.closed_for(group, Some(Freshness::Current));
+        reply.holds_until = self.closed_for(group, plan.freshness);
         is_answered.then_some(reply)
     }
 }
