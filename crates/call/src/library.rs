@@ -110,6 +110,7 @@ impl Library {
     pub fn habits(self) -> Habits {
         Habits {
             is_current: false,
+            is_unexamined: self == Library::Other,
             repeats_the_end: self == Library::Go,
             may_hide_a_batch: self == Library::Ndb,
             hides_cursors: !self.hands_out_unfinished_cursors(),

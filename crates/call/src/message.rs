@@ -13,7 +13,13 @@ impl Message {
     pub fn build(capacity: usize, write: impl FnOnce(&mut Vec<u8>)) -> Message {
         let mut framed = Vec::with_capacity(HEADER + capacity);
         framed.extend_from_slice(&[0; HEADER]);
-        write(&mut framed);
+        Message(framed).edited(write)
+    }
+
+    /// The reply that `edit` makes of this one, which begins after [`HEADER`] bytes.
+    pub fn edited(self, edit: impl FnOnce(&mut Vec<u8>)) -> Message {
+        let Message(mut framed) = self;
+        edit(&mut framed);
         let length = (framed.len() - HEADER) as u32;
         framed[1..HEADER].copy_from_slice(&length.to_be_bytes());
         Message(framed)

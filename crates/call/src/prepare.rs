@@ -28,6 +28,8 @@ const MAX_DECODED_BYTES: usize = 64 << 20;
 /// The number of `read_options` in all three reads, and that of `transaction` in those options.
 const READ_OPTIONS_FIELD: u32 = 1;
 const TRANSACTION_FIELD: u32 = 2;
+/// The number of a field of our own in a lookup and its reply, between a port and a node. It holds a note of the states that have been shown.
+pub const NOTE_FIELD: u32 = 2000;
 
 /// A valid request that its caller may make.
 pub struct Prepared {
@@ -45,6 +47,8 @@ pub struct Prepared {
     pub asks_to_begin: bool,
     /// Its reply is to say how long it has taken.
     pub is_timed: bool,
+    /// If it asks for keys that an earlier reply has deferred, what its port has put in the [`NOTE_FIELD`].
+    pub notes: Vec<Bytes>,
 }
 
 /// What a request asks for.
@@ -91,13 +95,23 @@ pub fn prepare(method: Method, bytes: &Bytes, sender: Sender) -> Result<Prepared
         check_weight(Part::Request(method), bytes)?;
     }
     let named = method.reads().then(|| named_transaction(bytes)).flatten();
-    match prepare_encoded(method, bytes, named, sender) {
+    let mut prepared = match prepare_encoded(method, bytes, named, sender) {
         // The bytes may be malformed, or valid but in an unusual encoding. Only decoding them can tell.
         Err(_) if matches!(method, Method::Lookup | Method::RunQuery) => {
             prepare_encoded(method, &Request::encode_again(method, bytes)?, named, sender)
         }
         prepared => prepared,
+    }?;
+    if method == Method::Lookup {
+        prepared.notes = contents_of(bytes, NOTE_FIELD).map(|note| bytes.slice_ref(note)).collect();
     }
+    Ok(prepared)
+}
+
+/// The content of each field of a message that has this number, up to where the message is malformed.
+pub fn contents_of(mut message: &[u8], number: u32) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || next_field(&mut message))
+        .filter_map(move |(found, content)| content.filter(|_| found == number))
 }
 
 /// The transaction that a read's options name. It must be found in the bytes, because Node's client sends
@@ -182,7 +196,16 @@ fn prepare_encoded(
     if is_snapshot_read && let Action::Read(reads, _) = &mut action {
         *reads = std::mem::take(reads).into_iter().map(|(group, read)| (group, read.lagging())).collect();
     }
-    Ok(Prepared { database, handle, size: action.size(), action, is_snapshot_read, asks_to_begin, is_timed })
+    Ok(Prepared {
+        database,
+        handle,
+        size: action.size(),
+        action,
+        is_snapshot_read,
+        asks_to_begin,
+        is_timed,
+        notes: Vec::new(),
+    })
 }
 
 impl Action {

@@ -70,6 +70,8 @@ enum Request {
     Outbox(GroupId),
     /// Since version 13.
     Underway(Box<Underway>),
+    /// Since version 14.
+    LastSharedCommit,
 }
 
 impl Read {
@@ -161,7 +163,8 @@ impl Read {
             | Request::Scan(_)
             | Request::Check(_)
             | Request::Outbox(_)
-            | Request::Underway(_) => {}
+            | Request::Underway(_)
+            | Request::LastSharedCommit => {}
         }
         self.checksum ^= codec::checksum(&self.request);
         self
@@ -373,7 +376,9 @@ impl Read {
             Request::Lookup(keys, _) => {
                 Footprint::of(keys.iter().map(|sought| layout::footprint(sought.row)))
             }
-            Request::Scan(_) | Request::Outbox(_) | Request::Underway(_) => Footprint::Everything,
+            Request::Scan(_) | Request::Outbox(_) | Request::Underway(_) | Request::LastSharedCommit => {
+                Footprint::Everything
+            }
             Request::Check(check) => check.reads.clone(),
             Request::Listing(listing) => of_query(&listing.query),
             Request::Aggregation(aggregation) => of_query(&aggregation.over.query),
@@ -419,7 +424,8 @@ impl Read {
             | Request::Scan(_)
             | Request::Check(_)
             | Request::Outbox(_)
-            | Request::Underway(_) => None,
+            | Request::Underway(_)
+            | Request::LastSharedCommit => None,
             Request::Listing(listing) => listing.explain.is_none().then_some((&listing.query, true)),
             Request::Aggregation(it) => it.over.explain.is_none().then_some((&it.over.query, false)),
         }
@@ -434,6 +440,7 @@ impl Read {
             }
             Request::Scan(scan) => scan.encoded_len(),
             Request::Outbox(first) => size_of_val(first),
+            Request::LastSharedCommit => 0,
             Request::Underway(it) => postcard::experimental::serialized_size(it).unwrap_or(0),
             Request::Check(check) => postcard::experimental::serialized_size(check).unwrap_or(0),
             Request::Listing(listing) => listing.size(),

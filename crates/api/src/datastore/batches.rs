@@ -42,10 +42,12 @@ impl Call<'_> {
             read.continuation().map(|rest| postcard::from_bytes::<Source>(&rest.note).unwrap_or_default());
         // A later batch may come from a state of any age.
         let age = if source.is_some() { u64::MAX } else { 0 };
-        let source = source.filter(|source| may_lag || !source.may_lag);
+        // A current query from a snapshot query's cursor is a new one, unless its client may have dropped the option, as Ruby's does.
+        let habits = self.caller.library.habits();
+        let source = source.filter(|source| may_lag || !source.may_lag || habits.is_unexamined);
         let was_hidden = source.as_ref().is_none_or(|it| it.is_hidden);
         let must_be_current = !may_lag && (read.may_be_new() || !was_hidden);
-        let is_hidden = was_hidden && self.caller.library.habits().hides_cursors;
+        let is_hidden = was_hidden && habits.hides_cursors;
         let request = self.stamped(ReadRequest::new(group, how, SnapshotUse::KeepIfUnfinished, read));
         let answer = match source {
             Some(source) if must_be_current => {

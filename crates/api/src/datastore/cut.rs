@@ -8,43 +8,68 @@ use quorate_call::message::Message;
 use quorate_entity::{Period, Read, Reply};
 use quorate_node::{Cut, Error};
 use quorate_protocol::GroupId;
+use quorate_route::Vantage;
 use quorate_worker::{Consistency, ReadRequest, SnapshotUse};
 use tonic::Status;
 
 use super::Call;
+use super::deferred::shown_by;
 use super::read::Reads;
 
 /// So often the groups are read again, if their time cannot be closed.
 const MAX_REPEATS: usize = 8;
 
-/// The answers of which one round's message is made.
 type Answers = BTreeMap<GroupId, Reply>;
+
+/// A reply, and the answers of which it is made.
+pub(super) struct Round(pub Message, pub Answers);
 
 impl Call<'_> {
     pub(super) async fn read_groups(&self, reads: Reads, how: Consistency) -> Result<Message, Status> {
-        let (message, answers) = self.read_round(&reads, [how; 2], None).await?;
-        if matches!(how, Consistency::At(_)) {
-            return Ok(message);
+        match how {
+            Consistency::At(_) => Ok(self.read_round(&reads, [how; 2], None).await?.0),
+            _ => self.follow_up(&reads, how, self.read_cut(&reads, how).await?).await,
         }
+    }
+
+    /// Reads the present state of the groups. Without a majority no time can be closed, but a snapshot read may not need one.
+    pub(super) async fn read_cut(&self, reads: &Reads, how: Consistency) -> Result<Round, Status> {
+        let is_alone = || how == Consistency::Snapshot && self.router.replicas().lacks_a_majority();
+        let (round, was_alone) = (self.read_round(reads, [how; 2], None).await?, is_alone());
+        if was_alone && Box::pin(self.are_whole(&shown_by(&round.1))).await? {
+            return Ok(round);
+        }
+        match self.cut(reads, how, round).await {
+            Err(_) if !was_alone && is_alone() => Box::pin(self.read_cut(reads, how)).await,
+            result => result,
+        }
+    }
+
+    async fn cut(
+        &self,
+        reads: &Reads,
+        how: Consistency,
+        Round(message, answers): Round,
+    ) -> Result<Round, Status> {
         let cut = self.router.cut_for(Period::of(answers.values()), self.deadline).await;
         let time = match cut.map_err(errors::failed_harmlessly)? {
-            Cut::Needless => return Ok(message),
+            Cut::Needless => return Ok(Round(message, answers)),
             Cut::At(time) => Some(time),
             Cut::TooFarAhead => None,
         };
         drop(message);
-        let Some(time) = time else { return Box::pin(self.read_until_unchanged(&reads, answers)).await };
-        let round = self.read_round(&reads, [how, Consistency::At(time)], Some(answers));
-        Ok(Box::pin(round).await?.0)
+        let Some(time) = time else { return Box::pin(self.read_until_unchanged(reads, answers)).await };
+        Box::pin(self.read_round(reads, [how, Consistency::At(time)], Some(answers))).await
     }
 
     /// A transaction that one round shows has locked all its groups before the next begins, so that shows it in all of them.
-    async fn read_until_unchanged(&self, reads: &Reads, mut earlier: Answers) -> Result<Message, Status> {
+    async fn read_until_unchanged(&self, reads: &Reads, mut earlier: Answers) -> Result<Round, Status> {
         for _ in 0..MAX_REPEATS {
             let versions = BTreeMap::from_iter(earlier.iter().map(|(&group, it)| (group, it.version)));
-            let (message, answers) = self.read_round(reads, [Consistency::Current; 2], Some(earlier)).await?;
+            let Round(message, answers) =
+                self.read_round(reads, [Consistency::Current; 2], Some(earlier)).await?;
             if answers.iter().all(|(group, reply)| versions.get(group) == Some(&reply.version)) {
-                return Ok(message);
+                return Ok(Round(message, answers));
             }
             earlier = answers;
         }
@@ -61,7 +86,7 @@ impl Call<'_> {
         reads: &Reads,
         [asked, how]: [Consistency; 2],
         earlier: Option<Answers>,
-    ) -> Result<(Message, Answers), Status> {
+    ) -> Result<Round, Status> {
         let is_covered = |(group, _): &(_, Read)| earlier.as_ref().is_none_or(|it| it.contains_key(group));
         let (reads, left_out): (Reads, Reads) = reads.iter().cloned().partition(is_covered);
         let mut known = earlier.unwrap_or_default();
@@ -78,6 +103,6 @@ impl Call<'_> {
             Ok(answer.map_err(|error| errors::failed_harmlessly(explain(error)))?.0)
         };
         let (message, answers) = self.read_groups_by(reads, &left_out, asked, true, read_one).await?;
-        Ok((message, answers.into_iter().collect()))
+        Ok(Round(message, answers.into_iter().collect()))
     }
 }

@@ -4,6 +4,7 @@ mod batches;
 mod commit;
 mod continued;
 mod cut;
+mod deferred;
 mod fence;
 mod forward;
 mod gateway;
@@ -107,6 +108,8 @@ struct Call<'a> {
     tenant: Tenant,
     /// The transaction that the request names.
     handle: Option<Handle>,
+    /// As in [`Prepared::notes`].
+    notes: Vec<Bytes>,
     caller: Caller,
     /// The caller's token. Without one, the caller may do anything.
     pass: Option<&'a Pass>,
@@ -332,7 +335,7 @@ impl Datastore {
     async fn execute(
         self: &Rc<Self>,
         Incoming { method, caller, bytes, tenant, deadline }: Incoming,
-        Prepared { database, handle, action, size, asks_to_begin, is_timed, .. }: Prepared,
+        Prepared { database, handle, action, size, asks_to_begin, is_timed, notes, .. }: Prepared,
         pass: Option<&Pass>,
         permit: Option<Permit>,
     ) -> Result<Message, Status> {
@@ -351,6 +354,7 @@ impl Datastore {
             database,
             tenant,
             handle,
+            notes,
             caller,
             pass,
             permit,
@@ -388,6 +392,7 @@ impl Datastore {
             database,
             tenant,
             handle,
+            notes: Vec::new(),
             caller,
             pass,
             permit,

@@ -53,6 +53,7 @@ impl Call<'_> {
             Wanted::Query(query) => return Box::pin(self.query_globally(*query, how)).await,
         };
         if reads.len() == 1
+            && self.notes.is_empty()
             && let Some((group, read)) = reads.pop()
         {
             return Box::pin(self.read_alone(group, how, read)).await;

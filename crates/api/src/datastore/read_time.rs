@@ -60,6 +60,11 @@ impl Call<'_> {
         is_reached.then_some(Consistency::At(time)).ok_or(refusal)
     }
 
+    /// The consistency of a read at a time that its group has reached. That time is closed, unless it is too far ahead for that.
+    pub(super) fn as_of(&self, time: u64) -> Consistency {
+        if self.router.may_close(time) { Consistency::At(time) } else { Consistency::Reached(time) }
+    }
+
     /// The consistency of a transaction's reads of several groups.
     pub(super) async fn consistency_of(&self, handle: Handle) -> Result<Consistency, Status> {
         match handle.read_time {

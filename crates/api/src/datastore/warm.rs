@@ -47,7 +47,8 @@ impl Datastore {
         let strong = ConsistencyType::ReadConsistency(ReadConsistency::Strong.into());
         let is_current = options.and_then(|it| it.consistency_type).is_none_or(|it| it == strong);
         let [(group, read)] = &reads[..] else { return None };
-        (is_current && !prepared.is_timed && read.continuation().is_none()).then_some(())?;
+        (is_current && !prepared.is_timed && prepared.notes.is_empty() && read.continuation().is_none())
+            .then_some(())?;
 
         let stamp = stamps.iter().find(|(node, _)| *node == self.node.id()).map(|(_, stamp)| *stamp);
         let reply = worker.read_warm(*group, read, stamp.filter(|it| *it != ReadStamp::BARRIER)?)?;

@@ -6,6 +6,7 @@
 //!
 //! The end cursor of a batch that says `NOT_FINISHED` also holds a [`Continuation`], between its header and its position.
 //! The clients send that cursor back without telling their caller, who takes all the batches for one answer.
+//! For a client that may get the rest of its request wrong, the port puts a [`Rest`] in front of all that.
 
 use quorate_protocol::GroupId;
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,8 @@ use crate::ordered::{Edge, Reader};
 use crate::{Invalid, codec};
 
 const FORMAT: u8 = 1;
+/// The first byte of a cursor that has a [`Rest`], its checksum, and then a cursor of [`FORMAT`].
+const WITH_REST: u8 = 2;
 const PAST: u8 = 1;
 const DESCENDING: u8 = 2;
 const UNFINISHED: u8 = 4;
@@ -42,6 +45,8 @@ pub struct Habits {
     pub hides_cursors: bool,
     /// It is a current read of one group outside a transaction, so as a new query it may not use the last batch's state.
     pub is_current: bool,
+    /// Nobody has made sure that it keeps its offset and its read options from one batch to the next.
+    pub is_unexamined: bool,
 }
 
 /// What the next batch of a query must know of the last one, beside its position.
@@ -90,9 +95,40 @@ impl Continuation {
 
     /// A checksum of all but the note, which is filled in later.
     fn seal(&self) -> [u8; 4] {
-        let sealed = (self.version, self.limit, &self.end, &self.past);
-        let hash = codec::with_encoded(&sealed, xxhash_rust::xxh3::xxh3_64);
-        (hash as u32).to_le_bytes()
+        seal(&(self.version, self.limit, &self.end, &self.past))
+    }
+}
+
+fn seal(sealed: &impl Serialize) -> [u8; 4] {
+    (codec::with_encoded(sealed, xxhash_rust::xxh3::xxh3_64) as u32).to_le_bytes()
+}
+
+/// What the request for a query's next batch should be, beside its cursor. A client can forge it, and gains nothing that it could not ask for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rest {
+    /// What is left of the limit.
+    pub limit: Option<i32>,
+    /// What is left of the offset.
+    pub offset: i32,
+    /// The offset that the client has sent for the last batch.
+    pub sent_offset: i32,
+    /// The transaction of the last batch. It is empty if there was none.
+    pub transaction: Vec<u8>,
+}
+
+impl Rest {
+    /// The cursor that has this, and otherwise means what `cursor` does.
+    pub fn before(&self, cursor: &[u8]) -> Vec<u8> {
+        codec::with_encoded(&(WITH_REST, self, seal(self)), |rest| [rest, cursor].concat())
+    }
+
+    /// Splits it off a cursor, if that has one.
+    pub fn split(cursor: &[u8]) -> Result<(Option<Rest>, &[u8]), Invalid> {
+        let [WITH_REST, sealed @ ..] = cursor else { return Ok((None, cursor)) };
+        match postcard::take_from_bytes::<(Rest, [u8; 4])>(sealed) {
+            Ok(((rest, sealed), inner @ [_, ..])) if sealed == seal(&rest) => Ok((Some(rest), inner)),
+            _ => refuse!("{DAMAGED}"),
+        }
     }
 }
 

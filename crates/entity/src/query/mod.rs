@@ -26,7 +26,7 @@ mod top_results;
 
 pub use aggregation::Aggregation;
 use compact_str::CompactString;
-pub use cursor::{Continuation, CursorNote, Habits};
+pub use cursor::{Continuation, CursorNote, Habits, Rest};
 pub use explain::{Explain, Figures, with_metrics};
 pub use history::History;
 pub use listing::Listing;

@@ -101,6 +101,8 @@ impl Listing {
         let group =
             if is_global { GroupId(codec::strong_hash(&ancestor.root())) } else { ancestor.group()? };
         let mut trailer = &[][..];
+        (_, request.start_cursor) = cursor::Rest::split(request.start_cursor)?;
+        (_, request.end_cursor) = cursor::Rest::split(request.end_cursor)?;
         if is_global {
             (request.start_cursor, trailer) = cursor::split_trailer(request.start_cursor)?;
             (request.end_cursor, _) = cursor::split_trailer(request.end_cursor)?;

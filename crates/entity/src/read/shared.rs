@@ -1,5 +1,8 @@
 //! The commits that a group has shared with other groups, as reads need to know them.
 
+use quorate_protocol::{GroupId, Tenant};
+
+use super::{Read, Reply, Request};
 use crate::Rows;
 use crate::head::HeadVersion;
 
@@ -7,4 +10,18 @@ use crate::head::HeadVersion;
 /// this is the version of the last one.
 pub fn shared_of<R: Rows>(rows: &R) -> Result<u64, R::Error> {
     Ok(HeadVersion::load(rows)?.version)
+}
+
+impl Read {
+    /// The read of what [`shared_of`] says of a group. It needs version 14.
+    pub fn last_shared_commit(tenant: Tenant, group: GroupId) -> Read {
+        Read::of_tenant(tenant, group, Request::LastSharedCommit).1
+    }
+}
+
+impl Reply {
+    /// The answer to [`Read::last_shared_commit`], unless it has changed in memory.
+    pub fn last_shared_commit(&self) -> Option<u64> {
+        Some(u64::from_le_bytes(self.body[..].try_into().ok()?)).filter(|_| self.is_sound())
+    }
 }
