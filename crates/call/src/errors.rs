@@ -21,6 +21,8 @@ pub const BAD_MEMORY: &str = "a part of this call has changed in the node's memo
 /// Why a transaction is refused whose id says that it begins in the future.
 pub const NOT_BEGUN: &str = "by this node's clock, the transaction has not begun yet";
 
+const ENDED: &str = "the transaction has already been";
+
 /// The error of a request that could never succeed.
 pub fn invalid(invalid: Invalid) -> Status {
     match invalid {
@@ -53,7 +55,13 @@ pub fn of_a_read(library: Library, request: &[u8], failure: Status) -> Status {
 
 /// The error of a call in a transaction that its client has ended.
 pub fn ended(how: &str) -> Status {
-    Status::invalid_argument(format!("the transaction has already been {how}. Begin a new one."))
+    Status::invalid_argument(format!("{ENDED} {how}. Begin a new one."))
+}
+
+/// Whether this failure of a read in a transaction shows that its caller can make no commit with what it reads from now on.
+pub fn says_it_has_ended(failure: &Status) -> bool {
+    matches!(failure.code(), Code::Aborted | Code::Unknown | Code::PermissionDenied)
+        || failure.message().starts_with(ENDED)
 }
 
 pub fn table_full() -> Status {

@@ -28,7 +28,8 @@ const MAX_DECODED_BYTES: usize = 64 << 20;
 /// The number of `read_options` in all three reads, and that of `transaction` in those options.
 const READ_OPTIONS_FIELD: u32 = 1;
 const TRANSACTION_FIELD: u32 = 2;
-/// The number of a field of our own in a lookup and its reply, between a port and a node. It holds a note of the states that have been shown.
+/// The number of a field of our own between a client's port and a node, which ties the replies of one read together. In a lookup and
+/// its reply it holds the states that have been shown, and in a query a [`Rest`](quorate_entity::Rest).
 pub const NOTE_FIELD: u32 = 2000;
 
 /// A valid request that its caller may make.
@@ -47,7 +48,7 @@ pub struct Prepared {
     pub asks_to_begin: bool,
     /// Its reply is to say how long it has taken.
     pub is_timed: bool,
-    /// If it asks for keys that an earlier reply has deferred, what its port has put in the [`NOTE_FIELD`].
+    /// What its port has put in the [`NOTE_FIELD`].
     pub notes: Vec<Bytes>,
 }
 
@@ -102,7 +103,7 @@ pub fn prepare(method: Method, bytes: &Bytes, sender: Sender) -> Result<Prepared
         }
         prepared => prepared,
     }?;
-    if method == Method::Lookup {
+    if matches!(method, Method::Lookup | Method::RunQuery) {
         prepared.notes = contents_of(bytes, NOTE_FIELD).map(|note| bytes.slice_ref(note)).collect();
     }
     Ok(prepared)

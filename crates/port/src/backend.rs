@@ -18,6 +18,7 @@ use crate::caller::Caller;
 use crate::guard::{Guard, Keeper};
 
 /// A Datastore call that has arrived whole.
+#[derive(Clone)]
 pub struct Call<'a, P> {
     /// Its method.
     pub method: Method,

@@ -256,7 +256,7 @@ impl<B: Backend> Dispatcher<B> {
                 library.code_for_doubt(),
                 "this node was paused or busy, and cannot tell whether the call has been cancelled meanwhile. The write may have committed.",
             )),
-            answer = self.backend.call(call) => answer,
+            answer = super::sequels::call(&*self.backend, call) => answer,
         };
         self.note_outcome(answer.as_ref().map_or_else(Status::code, |_| Code::Ok));
         let answer = answer.map_err(|why| match read {

@@ -30,7 +30,7 @@ pub trait Keeper: 'static {
 }
 
 /// What the port needs of a token that has been judged.
-pub trait Pass: 'static {
+pub trait Pass: Clone + 'static {
     /// What the token allows.
     fn grant(&self) -> &Grant;
 }

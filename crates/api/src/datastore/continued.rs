@@ -5,12 +5,13 @@
 //! have ended with its transaction, so that state is read from the history.
 
 use bytes::Bytes;
-use prost::Message;
 use quorate_call::errors;
-use quorate_entity::Read;
+use quorate_call::message::{HEADER, Message};
+use quorate_entity::{Batch, Read, Rest};
 use quorate_node::Error;
 use quorate_protocol::GroupId;
-use quorate_worker::{Consistency, ReadRequest, SnapshotUse};
+use quorate_protocol::version::Feature;
+use quorate_worker::{ReadRequest, SnapshotUse};
 use tonic::Status;
 
 use super::Call;
@@ -18,37 +19,8 @@ use super::read_time::{BATCH_FIELD, find_field};
 
 const END_CURSOR_FIELD: u32 = 4;
 
-/// What is compared of a `RunQueryResponse`.
-#[derive(Message)]
-struct Response {
-    #[prost(message, required, tag = "1")]
-    batch: Batch,
-}
-
-#[derive(Message)]
-struct Batch {
-    #[prost(bytes = "bytes", repeated, tag = "2")]
-    results: Vec<Bytes>,
-    #[prost(bytes = "bytes", tag = "4")]
-    end_cursor: Bytes,
-    #[prost(int32, tag = "5")]
-    more_results: i32,
-    #[prost(int32, tag = "6")]
-    skipped: i32,
-    #[prost(uint64, tag = "7")]
-    version: u64,
-}
-
-impl Batch {
-    fn of(body: &Bytes) -> Result<Batch, Status> {
-        Ok(Response::decode(body.clone()).map_err(|_| Status::unavailable(errors::BAD_MEMORY))?.batch)
-    }
-
-    /// Skipped results cannot be compared.
-    fn shows_the_same_as(&self, other: &Batch) -> bool {
-        (&self.results, self.more_results, self.skipped, 0)
-            == (&other.results, other.more_results, 0, other.skipped)
-    }
+fn batch_of(body: &Bytes) -> Result<Batch, Status> {
+    Batch::of(body.clone()).ok_or_else(|| Status::unavailable(errors::BAD_MEMORY))
 }
 
 /// A response with another `end_cursor`. Protobuf would merge a second batch into the first, but Node's library keeps only the last.
@@ -64,20 +36,36 @@ fn with_cursor(response: &[u8], cursor: &[u8]) -> Option<Bytes> {
 }
 
 impl Call<'_> {
+    /// If the client's port has noted the whole of a query's request, puts the [`Rest`] of that in the cursor of an unfinished batch.
+    pub(super) fn with_rest(&self, reply: Message) -> Result<Message, Status> {
+        let whole = self.notes.last().and_then(|note| postcard::from_bytes::<Rest>(note).ok());
+        let Some(whole) = whole.filter(|_| self.node.map().allows(Feature::LongerCursors)) else {
+            return Ok(reply);
+        };
+        let body = Bytes::from(reply.into_framed()).slice(HEADER..);
+        let batch = batch_of(&body)?;
+        if !batch.is_unfinished() {
+            return Ok(Message::copied(&body));
+        }
+        let limit = whole.limit.map(|limit| limit.saturating_sub(batch.results.len() as i32));
+        let rest = Rest { limit, offset: whole.offset.saturating_sub(batch.skipped), ..whole };
+        let body = with_cursor(&body, &rest.before(&batch.end_cursor));
+        Ok(Message::copied(&body.ok_or_else(|| Status::unavailable(errors::BAD_MEMORY))?))
+    }
+
     /// Returns a transaction's answer to `read`, if that and the query's earlier batches are all true of one state.
     pub(super) async fn tie_to_earlier_batches(
         &self,
         (group, read): (GroupId, Read),
         body: Bytes,
     ) -> Result<Bytes, Status> {
-        let (own, earlier) = (Batch::of(&body)?, read.continuation().map_or(0, |it| it.version));
+        let (own, earlier) = (batch_of(&body)?, read.continuation().map_or(0, |it| it.version));
         // A query that is only explained has no batch.
         if own.version == earlier || own.version == 0 {
             return Ok(body);
         }
         let read_at = async |version, read| {
-            let how = if self.router.may_close(version) { Consistency::At } else { Consistency::Reached };
-            let request = self.stamped(ReadRequest::new(group, how(version), SnapshotUse::None, read));
+            let request = self.stamped(ReadRequest::new(group, self.as_of(version), SnapshotUse::None, read));
             match self.router.read(request, self.deadline).await {
                 Err(Error::NoHistory | Error::Invalid(_)) => Ok(None),
                 answer => answer.map(|(reply, _)| Some(reply)).map_err(errors::failed_harmlessly),
@@ -86,7 +74,7 @@ impl Call<'_> {
         // A client may have made the cursor up, and no time may be read that the group has not reached.
         if earlier < own.version
             && let Some(reply) = read_at(earlier, read.clone()).await?
-            && let then = Batch::of(&reply.body)?
+            && let then = batch_of(&reply.body)?
             && then.shows_the_same_as(&own)
         {
             // So the next batch is compared with the same state.

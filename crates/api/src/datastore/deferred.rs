@@ -16,11 +16,11 @@ use quorate_worker::{Consistency, ReadRequest, SnapshotUse};
 use tonic::{Code, Status};
 
 use super::cut::Round;
-use quorate_call::prepare::NOTE_FIELD;
 use super::read::Reads;
 use super::{Call, in_slices};
 use quorate_call::errors;
 use quorate_call::message::Message;
+use quorate_call::prepare::NOTE_FIELD;
 
 const GROUPS_AT_ONCE: usize = 128;
 /// No lookup has more groups. The notes of a request, which a client can forge, may name those of a few.
@@ -81,7 +81,7 @@ impl Call<'_> {
         if !shown.is_empty() {
             round = Box::pin(self.fit_to_earlier_replies(reads, how, &shown, round)).await?;
         }
-        let (message, answers) = round;
+        let Round(message, answers) = round;
         if answers.len() == reads.len() {
             return Ok(message);
         }

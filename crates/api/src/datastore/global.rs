@@ -4,7 +4,7 @@ use quorate_call::message::Message;
 use quorate_call::{errors, invalid, message::splice};
 use quorate_entity::global::GlobalQuery;
 use quorate_entity::{Period, Reply};
-use quorate_node::Error;
+use quorate_node::{Bookmark, Error};
 use quorate_worker::Consistency;
 use tonic::Status;
 
@@ -14,9 +14,10 @@ use super::{Call, read_time};
 pub fn failed(error: Error) -> Status {
     match error {
         Error::SnapshotLost => Status::aborted(
-            "the query cannot go on, because a group's results have changed both in its earlier batches and in those \
-                 to come, or a node has lost the states that those have shown. Run the query again. To go on from this \
-                 cursor in the present state, give the query a higher limit than it had, or any limit if it had none.",
+            "the query cannot go on, because one group or one transaction has changed results both in its earlier batches and in \
+             those to come, or a node has lost the states that those have shown. Run the query again: with a read_time, it keeps \
+             one state. To go on from this cursor in the present state, give the query a higher limit than it had, or any limit \
+             if it had none.",
         ),
         error => errors::failed_harmlessly(error),
     }
@@ -35,7 +36,19 @@ impl Call<'_> {
             return Ok(splice(&plan.body, None));
         }
         let lag = (how == Consistency::Snapshot, self.caller.needs.max_lag);
-        let reply = self.router.gather(query, lag, self.deadline).await;
+        let at_last_time =
+            Bookmark::time_to_go_on_at(&query, lag.0).map(|time| (time, query.clone().at(time)));
+        let reply = match (self.router.gather(query, lag, self.deadline).await, at_last_time) {
+            (Err(Error::SnapshotLost), Some((time, query)))
+                if self.check_time_of_scan(time).await.is_ok() =>
+            {
+                let reply = Box::pin(self.router.gather(query, lag, self.deadline)).await;
+                reply.map_err(
+                    |error| if matches!(error, Error::NoHistory) { Error::SnapshotLost } else { error },
+                )
+            }
+            (reply, _) => reply,
+        };
         let (reply, period) = reply.map_err(failed)?;
         reply.check_end().map_err(invalid)?;
         Ok(self.global_message(&reply, period, how))

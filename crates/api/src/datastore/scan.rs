@@ -84,7 +84,7 @@ impl Call<'_> {
     }
 
     /// A scan may last for longer than an hour, and needs no history for the groups that stay as they were. So no time is too old.
-    async fn check_time_of_scan(&self, time: u64) -> Result<(), Status> {
+    pub(super) async fn check_time_of_scan(&self, time: u64) -> Result<(), Status> {
         self.at(time.max(self.node.stamp())).await.map(drop)
     }
 

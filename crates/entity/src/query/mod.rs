@@ -5,6 +5,7 @@
 //! which is why a query has the same results with any of them or none.
 
 mod aggregation;
+mod batch;
 mod cursor;
 mod exact_sum;
 mod explain;
@@ -25,6 +26,7 @@ mod sequel;
 mod top_results;
 
 pub use aggregation::Aggregation;
+pub use batch::Batch;
 use compact_str::CompactString;
 pub use cursor::{Continuation, CursorNote, Habits, Rest};
 pub use explain::{Explain, Figures, with_metrics};

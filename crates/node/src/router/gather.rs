@@ -9,14 +9,16 @@ use futures_util::future::{LocalBoxFuture, join_all, try_join_all};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use quorate_admission::{Class, Request};
-use quorate_entity::global::{Cutoff, GlobalQuery, Part, Unmerged};
+use quorate_entity::global::{Cutoff, GlobalQuery, Part, Straddle, Unmerged};
 use quorate_entity::{Heed, Period, Reply};
+use quorate_protocol::version::Feature;
 use quorate_protocol::{NodeId, RegionSet, Shard};
 use quorate_route::{LagLimit, ROUTE_TIMEOUT, Settler, Vantage};
 use quorate_txn::spanning::{Checked, Doubt, Watch, settle};
 use quorate_worker::{AttemptError, Covered, GatherRequest, Gathering, Permit, Shards, uptime};
 use tokio::time::{sleep, timeout_at};
 
+use super::bookmark::{Bookmark, Sessions};
 use super::{Cut, Router};
 use crate::Error;
 use crate::peer_rpc::WorkerRequest;
@@ -33,9 +35,6 @@ const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(100);
 /// No further node is asked once failures have gone on for this long. That leaves one attempt time to fail too.
 const MAX_FAILING: Duration = ROUTE_TIMEOUT.saturating_sub(Duration::from_millis(1600));
 
-/// The sessions that nodes keep for a query's next batch. Its cursor names them.
-type Sessions = Vec<(NodeId, u64)>;
-
 /// The parts so far. Their sessions end with it, unless they are taken out.
 struct Gather<'a> {
     router: &'a Router,
@@ -49,6 +48,8 @@ struct Gather<'a> {
     parts: Vec<Part>,
     /// The times at which all those are true.
     period: Period,
+    /// The transactions that have changed results since the batch before.
+    straddle: Straddle,
     /// These count the memory of the large parts.
     permits: Vec<Permit>,
     sessions: Sessions,
@@ -65,7 +66,8 @@ impl Drop for Gather<'_> {
 
 impl Router {
     /// Answers a query without an ancestor. Unless it may `lag`, which can have a limit, the answer reflects every write that was acknowledged before
-    /// this call. It fails with [`Error::SnapshotLost`] if it cannot show the same state of each group as its earlier batches.
+    /// this call. It fails with [`Error::SnapshotLost`] if it cannot show the same state of each group as its earlier batches,
+    /// or would show a transaction of which they lack a part.
     pub async fn gather(
         &self,
         query: GlobalQuery,
@@ -112,28 +114,45 @@ impl Router {
                 missing,
                 parts,
                 period: Period::ALWAYS,
+                straddle: Straddle::default(),
                 permits: Vec::new(),
                 sessions,
                 guards: watch.is_some().then(Vec::new),
             }
         };
-        let earlier = query.note().map(|note| {
-            let mut sessions: Sessions = postcard::from_bytes(note).unwrap_or_default();
+        let mut earlier = Bookmark::before(&query);
+        if let Some(Bookmark { sessions, .. }) = &mut earlier {
             sessions.truncate(shards.into());
             sessions.retain(|&(node, _)| self.replicas().directory.member(node).is_some());
-            sessions
-        });
+        }
         let bytes = if query.is_batch() { BATCH_BYTES } else { WHOLE_BYTES };
         let mut gather = begin(query, bytes);
         if let Some(frozen) = watch.map(|watch| &watch.parts).filter(|guards| !guards.is_empty()) {
             gather.resume(frozen, Shards::OfGuard).await?;
             gather.missing.is_empty().then_some(()).ok_or(Error::SnapshotLost)?;
         } else if let Some(earlier) = &earlier {
-            gather.resume(earlier, Shards::OfSession).await?;
-            let is_lost = match gather.query.only_group_astride() {
+            gather.resume(&earlier.sessions, Shards::OfSession).await?;
+            let mut is_lost = match gather.query.only_group_astride() {
                 Some(group) => gather.missing.contains(&group.shard(shards)),
                 None => !gather.missing.is_empty(),
             };
+            // No other group can mix two states, but any can have part of a transaction. So the sessions are made again from the history.
+            if let Some(time) = earlier.time.filter(|&time| gather.query.time() != Some(time))
+                && !is_lost
+                && !gather.missing.is_empty()
+                && self.replicas().directory.map().allows(Feature::ReadsOfMarksAndSharedCommits)
+            {
+                let mut past = begin(GlobalQuery::clone(&gather.query).at(time), MIN_ROOM);
+                (past.missing, past.guards) = (gather.missing.clone(), None);
+                if self.clock.wall.confirmed().is_some_and(|now| time <= now) {
+                    match Box::pin(past.cover_the_rest()).await {
+                        Ok(()) => gather.resume(&past.sessions, Shards::OfSession).await?,
+                        Err(Error::NoHistory) => {}
+                        Err(error) => return Err(error),
+                    }
+                }
+                is_lost = !gather.missing.is_empty();
+            }
             if is_lost {
                 gather = begin(gather.query.rereading(), WHOLE_BYTES);
             }
@@ -172,10 +191,13 @@ impl Router {
             gather =
                 Box::pin(self.collect(query.at(time), lag, None, deadline)).await.map_err(Error::of_a_cut)?;
         }
+        if gather.straddle.is_torn() {
+            return Err(Error::SnapshotLost);
+        }
         let period = gather.query.time().map_or(gather.period, |time| Period { from: time, until: time });
         let (query, parts) = (gather.query.clone(), std::mem::take(&mut gather.parts));
         let size: usize = parts.iter().map(Part::size).sum();
-        let note = postcard::to_stdvec(&gather.sessions).expect("a vector grows");
+        let note = Bookmark::note(&query, period, &gather.sessions);
         let merge = move || query.answer(&parts, &note);
         let reply = if size <= MAX_INLINE_BYTES {
             merge()
@@ -333,6 +355,10 @@ impl<'a> Gather<'a> {
         for (&(node, _), answer) in earlier.iter().zip(join_all(asked).await) {
             match answer {
                 Ok(Gathering::Done(covered, period)) => {
+                    result = result.and(self.take(node, covered, period).await)
+                }
+                Ok(Gathering::Continued(covered, period, straddle)) => {
+                    self.straddle.merge(straddle);
                     result = result.and(self.take(node, covered, period).await)
                 }
                 Ok(Gathering::Broken) => result = Err(Error::SnapshotLost),

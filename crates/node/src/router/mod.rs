@@ -1,5 +1,6 @@
 //! Takes a worker's reads and commits to a replica that can answer them, and serves those of other nodes.
 
+mod bookmark;
 mod courier;
 mod cuts;
 mod gather;
@@ -32,6 +33,7 @@ use crate::clock::Clock;
 use crate::peer_rpc::WorkerRequest;
 use crate::reachability::{NO_MAJORITY, Reachability};
 use crate::{Config, Error};
+pub use bookmark::Bookmark;
 pub use cuts::{Cut, RECENT_MICROS};
 use peers::Peers;
 pub use scatter::{Gathered, PageSize};

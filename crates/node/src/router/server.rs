@@ -86,7 +86,11 @@ impl Router {
                     .await
                 };
                 if let Some(answer) = responder.unless_abandoned(gathering).await {
-                    let bytes = if let Ok(Gathering::Done(it, _)) = &answer { it.part.size() } else { 0 };
+                    let bytes = if let Ok(Gathering::Done(it, _) | Gathering::Continued(it, ..)) = &answer {
+                        it.part.size()
+                    } else {
+                        0
+                    };
                     Box::pin(responder.send_when_drained(bytes, answer, || Err(no_room()))).await;
                 }
             }

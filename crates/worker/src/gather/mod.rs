@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use quorate_admission::{Class, Priority, Request};
-use quorate_entity::global::{GlobalQuery, Part};
+use quorate_entity::global::{GlobalQuery, Part, Straddle};
 use quorate_entity::{Heed, Period};
 use quorate_protocol::version::Retired;
 use quorate_protocol::{Shard, Tenant};
@@ -99,6 +99,8 @@ pub enum Gathering {
     Done(Covered, Period),
     /// It no longer has the state at the query's time of some groups in these shards.
     ForgottenIn(Vec<Shard>),
+    /// From version 14 on, this stands for [`Gathering::Done`] in a later batch. It adds the transactions since the batch before.
+    Continued(Covered, Period, Straddle),
 }
 
 /// What a node keeps for queries without an ancestor.
@@ -230,7 +232,10 @@ impl Worker {
         found.receipts.into_iter().for_each(indexes::Receipt::note_confirmed);
         let (covered, period) =
             (Covered { part: found.part, shards, session, guard }, Period { from: found.version, until });
-        Ok(Ok(Gathering::Done(covered, period)))
+        Ok(Ok(match found.straddle {
+            Some(straddle) => Gathering::Continued(covered, period, straddle),
+            None => Gathering::Done(covered, period),
+        }))
     }
 
     /// Runs a search. If that needs much work of the roster, the node does that first, and charges no project.

@@ -184,12 +184,7 @@ fn may_pass(error: &anyhow::Error) -> bool {
 /// Returns the stopped groups, which cannot tell.
 fn await_messages(client: &Client, project: &str) -> Result<Vec<u128>> {
     let request = senders::all_outboxes(project, 0);
-    let stopped = pages::each(client, &request, &[], |page| {
-        if !page.has_waited {
-            remark!("Until `quorate cluster upgrade`, an export lacks the messages that are still queued.");
-        }
-        page.has_waited
-    });
+    let stopped = pages::each(client, &request, &[], |_| true);
     stopped.context("cannot make sure that all queued messages have arrived (--no-wait goes without them)")
 }
 

@@ -26,8 +26,7 @@ pub fn covering(client: &Client, scans: Vec<ScanGroupsRequest>, uncovered: &mut 
         )?);
         if time.is_none() {
             remark!(
-                "This export shows each group at its own moment, because the cluster awaits `quorate cluster upgrade`, \
-                 or wrong clocks have left a group with a version in the future."
+                "This export shows each group at its own moment, because wrong clocks have left a group with a version in the future."
             );
             return Ok(0);
         }
