@@ -1,6 +1,9 @@
 //! Requests that go on from the cursor of an unfinished batch, and that a node cannot tell from others.
 
 mod entering;
+mod libraries;
+mod transfers;
+mod unexamined;
 
 use tempfile::TempDir;
 
@@ -34,17 +37,30 @@ fn shows_the_new_name(batch: pb::QueryResultBatch) -> bool {
     batch.entity_results.into_iter().any(|it| it.entity.unwrap().key.unwrap().path == part(9).path)
 }
 
+/// Bug 4731. Its request is that for the next batch. A limit makes it a new read, which does not go backwards.
 #[tokio::test]
-#[should_panic(expected = "known issue 4731:")]
-async fn known_issue_4731_a_snapshot_query_from_a_stored_cursor_does_not_go_backwards() {
+async fn a_snapshot_query_from_an_unfinished_cursor_continues_its_read() {
     let (folder, how) =
         (TempDir::new().unwrap(), ConsistencyType::ReadConsistency(ReadConsistency::Eventual.into()));
     let server = Server::start(folder.path(), &[]);
     let client = Client::new(&server.address);
     let cursor = read_a_batch_and_rename(&client, Some(how.clone())).await;
     assert_eq!(client.lookup(how.clone(), vec![part(9)]).await.unwrap().len(), 1);
-    let page = client.batch_as(Some(how), 1, cursor).await;
-    assert!(page.map_or(true, shows_the_new_name), "known issue 4731: it lacks what a lookup has shown");
+    let root = value(pb::value::ValueType::KeyValue(key(&[("Tally", 1)])));
+    let filter = Some(filter("__key__", Op::HasAncestor, root));
+    for (limit, last) in [(None, 6), (Some(10), 9)] {
+        let query = pb::Query {
+            filter: filter.clone(),
+            start_cursor: cursor.clone(),
+            limit: limit.map(Into::into),
+            ..Default::default()
+        };
+        let first = client.query(Some(how.clone()), query.clone()).await.unwrap();
+        let rest = pb::Query { limit: None, ..query };
+        let found =
+            libraries::Library(&server.address, libraries::GO).follow(Some(how.clone()), &rest, first).await;
+        assert_eq!(found.unwrap().pop().unwrap().key.unwrap().path, part(last).path);
+    }
 }
 
 /// Bug 4735. A job that changes only what it has read can still take each batch in another transaction.

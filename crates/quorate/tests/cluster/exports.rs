@@ -1,5 +1,7 @@
 //! `quorate export`, `import` and `delete --recursive`.
 
+mod messages;
+
 use std::fs;
 use std::io::{Read, Write};
 use std::process::{Command, Output, Stdio};

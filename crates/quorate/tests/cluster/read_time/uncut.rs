@@ -5,29 +5,9 @@ use quorate_lab::Region::{UsCentral, UsEast};
 
 use super::clocks::{a_year_ahead, restart};
 use super::cuts::{EVENTUAL, isolate, with_clocks_apart};
-use crate::client::{pb, put_noise};
-use crate::open::{ever, insist, three_regions};
+use crate::client::pb;
+use crate::open::{all_of, ever, insist, three_regions};
 use crate::spanning::{set, sum};
-
-#[tokio::test]
-#[should_panic(expected = "known issue 4600:")]
-async fn known_issue_4600_the_batches_of_a_query_show_all_of_a_transaction_or_none() {
-    let rig = three_regions(|_| {}).await;
-    let client = rig.client(UsEast);
-    for group in 1..=6 {
-        insist(async || client.commit(None, vec![put_noise(group, 1, 900_000)]).await).await;
-    }
-    let first = insist(async || client.query(None, pb::Query::default()).await).await;
-    assert_eq!(first.more_results(), pb::query_result_batch::MoreResultsType::NotFinished);
-    insist(async || client.commit(None, vec![set("A", 1, 1), set("z", 1, 1)]).await).await;
-    let (mut shown, mut last) = (first.entity_results.len(), first);
-    while last.more_results() == pb::query_result_batch::MoreResultsType::NotFinished {
-        let rest = pb::Query { start_cursor: last.end_cursor, ..Default::default() };
-        last = insist(async || client.query(None, rest.clone()).await).await;
-        shown += last.entity_results.len();
-    }
-    assert_ne!(shown, 7, "known issue 4600: it shows the last without the first");
-}
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "known issue 4602:")]
@@ -63,16 +43,28 @@ async fn known_issue_4603_a_write_is_above_a_commit_in_the_future_that_has_read_
     assert!(is_above, "known issue 4603: it is below");
 }
 
+/// Bug 4604. Each group has been written by a commit of its own.
+#[tokio::test]
+async fn a_lone_node_answers_a_snapshot_lookup_of_groups_that_were_just_written() {
+    let rig = three_regions(|_| {}).await;
+    let client = rig.client(UsEast);
+    for group in [1, 2] {
+        insist(async || client.commit(None, vec![set("A", group, 1)]).await).await;
+    }
+    isolate(&rig).await;
+    assert_eq!(insist(async || sum(&client, EVENTUAL, "A", [1, 2]).await).await, 2);
+}
+
 #[tokio::test]
 #[should_panic(expected = "known issue 4604:")]
-async fn known_issue_4604_a_lone_node_answers_a_snapshot_read_of_groups_that_were_just_written() {
+async fn known_issue_4604_a_lone_node_answers_a_snapshot_query_of_groups_that_were_just_written() {
     let rig = three_regions(|_| {}).await;
     let client = rig.client(UsEast);
     let is_refused = ever(async |round| {
         rig.mend().await;
         insist(async || client.commit(None, vec![set("A", 1, round)]).await).await;
         isolate(&rig).await;
-        sum(&client, EVENTUAL, "A", [1, 2]).await.is_err()
+        client.query(Some(EVENTUAL), all_of("A")).await.is_err()
     });
     assert!(!is_refused.await, "known issue 4604: it is refused");
 }
@@ -89,6 +81,6 @@ async fn known_issue_5311_a_bare_majority_keeps_recent_times_closed() {
     tokio::time::sleep(std::time::Duration::from_secs(18)).await;
     isolate(&rig).await;
     tokio::time::sleep(std::time::Duration::from_secs(4)).await;
-    let is_refused = sum(&client, EVENTUAL, "A", [1, 2]).await.is_err();
+    let is_refused = client.query(Some(EVENTUAL), all_of("A")).await.is_err();
     assert!(!is_refused, "known issue 5311: a lone node refuses groups that were written long before");
 }

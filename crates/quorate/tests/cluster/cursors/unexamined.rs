@@ -1,0 +1,105 @@
+//! The later batches of libraries that get their requests for them wrong.
+
+use tempfile::TempDir;
+use tonic::Code;
+
+use super::libraries::{GO, Library, PHP, RUBY, is_unfinished};
+use crate::build::{Op, filter, value};
+use crate::client::pb::read_options::{ConsistencyType, ReadConsistency};
+use crate::client::{Client, key, pb, upsert};
+use crate::open::all_of;
+use crate::serve::Server;
+
+fn item(number: i64) -> pb::Key {
+    key(&[("Box", 1), ("Item", number)])
+}
+
+async fn with_items(count: i64) -> (Server, Client, TempDir) {
+    let folder = TempDir::new().unwrap();
+    let server = Server::start(folder.path(), &[]);
+    let client = Client::new(&server.address);
+    for numbers in Vec::from_iter(1..=count).chunks(1000) {
+        client.commit(None, numbers.iter().map(|&it| upsert(item(it))).collect()).await.unwrap();
+    }
+    (server, client, folder)
+}
+
+fn of_the_box() -> pb::Query {
+    let root = value(pb::value::ValueType::KeyValue(key(&[("Box", 1)])));
+    pb::Query { filter: Some(filter("__key__", Op::HasAncestor, root)), ..all_of("Item") }
+}
+
+/// Bug 6405. For Go, the same requests are a program's new queries from stored cursors.
+#[tokio::test]
+async fn an_offset_is_skipped_once_whatever_the_later_requests_make_of_it() {
+    let (server, _, _folder) = with_items(11_000).await;
+    for (header, query, [offset, later_offset], count) in [
+        (PHP, all_of("Item"), [10, 10], 10_990),
+        (PHP, all_of("Item"), [10_500, 10_500], 500),
+        (RUBY, all_of("Item"), [10_500, 0], 500),
+        (RUBY, of_the_box(), [10_500, 0], 500),
+        (RUBY, of_the_box(), [10_500, 501], 500),
+        (RUBY, of_the_box(), [10_500, 1], 1000),
+        (GO, of_the_box(), [10_500, 0], 1001),
+    ] {
+        let library = Library(&server.address, header);
+        let first = library.batch(None, pb::Query { offset, ..query.clone() }).await.unwrap();
+        let found = library.follow(None, &pb::Query { offset: later_offset, ..query }, first).await.unwrap();
+        assert_eq!(found.len(), count, "{header}, with the offsets {offset} and {later_offset}");
+        assert_eq!(found[0].key.as_ref().unwrap().path, item(11_001 - count as i64).path);
+    }
+
+    // A cursor that Ruby was given is a position for any other library, and a damaged one is refused.
+    let (ruby, go) = (Library(&server.address, RUBY), Library(&server.address, GO));
+    let cursor = ruby.batch(None, pb::Query { offset: 10_500, ..of_the_box() }).await.unwrap().end_cursor;
+    let from = |start_cursor| pb::Query { start_cursor, ..of_the_box() };
+    assert_eq!(go.batch(None, from(cursor.clone())).await.unwrap().entity_results.len(), 1001);
+    let up_to = pb::Query { end_cursor: cursor.clone(), offset: 9_990, ..of_the_box() };
+    assert_eq!(go.batch(None, up_to).await.unwrap().entity_results.len(), 9);
+    for length in 1..20 {
+        assert_eq!(
+            ruby.batch(None, from(cursor.slice(..length))).await.unwrap_err().code(),
+            Code::InvalidArgument
+        );
+    }
+}
+
+/// Bug 6401.
+#[tokio::test]
+async fn a_batch_that_has_left_its_transaction_is_still_checked_by_its_commit() {
+    let (server, client, _folder) = with_items(2500).await;
+    let (ruby, query) = (Library(&server.address, RUBY), of_the_box());
+    let begin = async || {
+        let transaction = client.begin().await.unwrap();
+        let first =
+            ruby.batch(Some(ConsistencyType::Transaction(transaction.clone())), query.clone()).await.unwrap();
+        assert!(is_unfinished(&first));
+        (Some(transaction), first)
+    };
+    for has_rival in [false, true] {
+        let (transaction, first) = begin().await;
+        assert_eq!(ruby.follow(None, &query, first.clone()).await.unwrap().len(), 2500);
+        if has_rival {
+            client.commit(None, vec![upsert(item(2400))]).await.unwrap();
+        }
+        let commit = client.commit(transaction, vec![upsert(item(2400))]).await;
+        assert_eq!(commit.err().map(|it| it.code()), has_rival.then_some(Code::Aborted));
+        assert_eq!(ruby.follow(None, &query, first).await.unwrap().len(), 2500, "its cursor outlives it");
+    }
+
+    // While the transaction is open, the request may also be a new query, which must not be given that one's older state.
+    let (_, first) = begin().await;
+    client.commit(None, vec![upsert(item(1400))]).await.unwrap();
+    assert_eq!(ruby.follow(None, &query, first.clone()).await.unwrap_err().code(), Code::Aborted);
+    assert_eq!(Library(&server.address, GO).follow(None, &query, first).await.unwrap().len(), 2500);
+}
+
+#[tokio::test]
+async fn a_batch_that_has_lost_its_consistency_mixes_no_two_states() {
+    let (server, client, _folder) = with_items(1500).await;
+    let (ruby, how) =
+        (Library(&server.address, RUBY), ConsistencyType::ReadConsistency(ReadConsistency::Eventual.into()));
+    let first = ruby.batch(Some(how), of_the_box()).await.unwrap();
+    client.commit(None, vec![upsert(item(1)), upsert(item(1400))]).await.unwrap();
+    assert_eq!(ruby.follow(None, &of_the_box(), first).await.unwrap_err().code(), Code::Aborted);
+}
