@@ -17,6 +17,9 @@ const FORMAT: u8 = 3;
 const UNFINISHED: u8 = 4;
 /// This is added to either format if the row ends with [`Head::given_up`].
 const RESTORED: u8 = 0x80;
+/// And this if it ends with [`Head::shared`], which comes after that.
+const SHARED: u8 = 0x40;
+const FLAGS: u8 = RESTORED | SHARED;
 const WHAT: &str = "a group's head";
 
 /// The version of a group that nobody has written.
@@ -43,6 +46,10 @@ pub struct Head {
     /// In a restored cluster, the versions that only the original can have had: those between the restored one and the next.
     #[serde(skip)]
     pub given_up: Range<u64>,
+    /// The version of the last transaction that has written other groups too, or 0. It is kept from the group's first transaction of
+    /// [`Format::Six`](crate::Format::Six) on, and begins as its version then.
+    #[serde(skip)]
+    pub shared: Option<u64>,
 }
 
 /// The first fields of a [`Head`], which are all that a read needs.
@@ -64,13 +71,13 @@ pub struct Summary<I> {
 
 /// Whether the group with this value in its head's row has an intent, a record, or letters to send.
 pub fn is_unfinished(head: &[u8]) -> bool {
-    head.first().is_some_and(|format| format & !RESTORED == UNFINISHED)
+    head.first().is_some_and(|format| format & !FLAGS == UNFINISHED)
 }
 
 /// What follows the format in a head's row.
 fn content(row: &[u8]) -> Result<&[u8], Corrupt> {
     match row {
-        [format, content @ ..] if [FORMAT, UNFINISHED].contains(&(format & !RESTORED)) => Ok(content),
+        [format, content @ ..] if [FORMAT, UNFINISHED].contains(&(format & !FLAGS)) => Ok(content),
         _ => Err(Corrupt(WHAT)),
     }
 }
@@ -79,6 +86,20 @@ fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, Corrupt> {
     let taken;
     (taken, *bytes) = postcard::take_from_bytes(bytes).map_err(|_| Corrupt(WHAT))?;
     Ok(taken)
+}
+
+/// A value that is encoded as itself, or as nothing at all. The row's first byte says which.
+#[derive(Serialize)]
+#[serde(untagged)]
+enum IfAny<T> {
+    Present(T),
+    Absent,
+}
+
+impl<T> From<Option<T>> for IfAny<T> {
+    fn from(value: Option<T>) -> IfAny<T> {
+        value.map_or(IfAny::Absent, IfAny::Present)
+    }
 }
 
 impl Head {
@@ -93,6 +114,7 @@ impl Head {
             recent: RecentChanges::default(),
             unfinished: None,
             given_up: 0..0,
+            shared: None,
         }
     }
 
@@ -112,17 +134,32 @@ impl Head {
         if row[0] & RESTORED != 0 {
             head.given_up = take(rest)?;
         }
+        if row[0] & SHARED != 0 {
+            head.shared = Some(take(rest)?);
+        }
         if head.dedup.is_plausible() && head.recent.is_plausible() { Ok(head) } else { Err(Corrupt(WHAT)) }
     }
 
     /// The value of the head's row.
     pub fn encode(&self) -> Bytes {
-        match &self.unfinished {
-            Some(unfinished) if self.given_up.is_empty() => codec::encode(UNFINISHED, &(self, unfinished)),
-            None if self.given_up.is_empty() => codec::encode(FORMAT, self),
-            Some(unfinished) => codec::encode(UNFINISHED | RESTORED, &(self, unfinished, &self.given_up)),
-            None => codec::encode(FORMAT | RESTORED, &(self, &self.given_up)),
-        }
+        let given_up = Some(&self.given_up).filter(|it| !it.is_empty());
+        let format = if self.unfinished.is_some() { UNFINISHED } else { FORMAT }
+            | given_up.map_or(0, |_| RESTORED)
+            | self.shared.map_or(0, |_| SHARED);
+        codec::encode(
+            format,
+            &(self, IfAny::from(self.unfinished.as_ref()), IfAny::from(given_up), IfAny::from(self.shared)),
+        )
+    }
+
+    /// No transaction that has written other groups too has a higher version. A head that does not keep track must suspect every commit.
+    pub fn last_shared_commit(&self) -> u64 {
+        self.shared.unwrap_or(if self.version == UNWRITTEN { 0 } else { self.version })
+    }
+
+    /// Notes that its last commit has written other groups too.
+    pub fn note_shared_commit(&mut self) {
+        self.shared = self.shared.and(Some(self.version));
     }
 
     /// Gives it the version of a commit.

@@ -106,7 +106,7 @@ pub use stored::{keys_of, root_of};
 pub use validate::validate_row;
 pub use value::timestamp;
 pub use write::{
-    Applied, Commit, Committed, Dealing, Fingerprint, Holder, Intent, Mutation, Observer, Outcome, Overlay,
-    Record, Window, apply, apply_observed, dealing, is_sealed, later_format, proposed_entities, seal,
-    shared_version, unseal,
+    Applied, Commit, Committed, Dealing, Fingerprint, Format, Holder, Intent, Mutation, Observer, Outcome,
+    Overlay, Record, Window, apply, apply_observed, dealing, is_sealed, later_format, proposed_entities,
+    seal, shared_version, unseal,
 };

@@ -127,7 +127,7 @@ impl Call<'_> {
         let (router, tenant, deadline) = (self.router.clone(), self.tenant, self.deadline);
         let (caller, pass) =
             (self.caller.clone(), self.pass.filter(|_| matches!(source, Source::SingleCall(_))).cloned());
-        let sends = commit.sends();
+        let (sends, commit) = (commit.sends(), commit.in_format(router.format_of_writes()));
         let origin = self.origin();
         let sending = async move {
             let txn = if bytes > MAX_INLINE_WEIGHT {

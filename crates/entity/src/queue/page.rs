@@ -11,7 +11,7 @@ use super::{Letter, Position};
 use crate::meter::{Meter, cost};
 use crate::rows::try_scan_metered;
 use crate::short_bytes::ShortBytes;
-use crate::{Commit, Corrupt, Reply, Rows, codec, layout};
+use crate::{Commit, Corrupt, Format, Reply, Rows, codec, layout};
 
 const FORMAT: u8 = 1;
 /// A page ends at either of these. The largest letter still fits in its reply.
@@ -85,7 +85,7 @@ pub struct OutboxPage {
 impl OutboxPage {
     /// Packs the reply to a [read](crate::Read::outbox) of this sender's outbox. It fails if anything has changed in memory since.
     /// `now` must have been stamped after that read, so that no backup has a delivery without its commit.
-    pub fn pack(sender: GroupId, reply: &Reply, now: u64) -> Result<OutboxPage, Corrupt> {
+    pub fn pack(sender: GroupId, reply: &Reply, now: u64, format: Format) -> Result<OutboxPage, Corrupt> {
         const CHANGED: Corrupt = Corrupt("a page of queued messages");
         let Letters::<&[u8]> { letters, next } = codec::decode(FORMAT, &reply.body, CHANGED.0)?;
         let pack = |letters: &[(GroupId, Position, &[u8])]| {
@@ -93,7 +93,11 @@ impl OutboxPage {
             let mutations = letters.iter().map(|it| Letter::open(it.2).map(Letter::into_mutation));
             let commit =
                 Commit::deliver(sender, positions.clone(), now, mutations.collect::<Result<_, _>>()?);
-            Ok(Parcel { receiver, positions, txn: commit.into_checked_txn(receiver).ok_or(CHANGED)? })
+            Ok(Parcel {
+                receiver,
+                positions,
+                txn: commit.in_format(format).into_checked_txn(receiver).ok_or(CHANGED)?,
+            })
         };
         let parcels = letters.chunk_by(|a, b| a.0 == b.0).map(pack).collect::<Result<_, _>>()?;
         reply.is_sound().then_some(OutboxPage { parcels, next }).ok_or(CHANGED)

@@ -4,12 +4,12 @@ use quorate_protocol::{GroupId, Tenant};
 
 use super::{Read, Reply, Request};
 use crate::Rows;
-use crate::head::HeadVersion;
+use crate::head::Head;
 
-/// No transaction over several groups that has written this group has a higher version. Unless the head is older than version 14,
-/// this is the version of the last one.
+/// No transaction over several groups that has written this group has a higher version. If there has been one since the group was
+/// first written at version 14, this is the version of the last.
 pub fn shared_of<R: Rows>(rows: &R) -> Result<u64, R::Error> {
-    Ok(HeadVersion::load(rows)?.version)
+    Ok(Head::load(rows)?.map_or(0, |head| head.last_shared_commit()))
 }
 
 impl Read {

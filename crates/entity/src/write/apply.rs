@@ -183,6 +183,9 @@ impl<R: Rows> Group<'_, R> {
             // It has no format, and so keeps the outcome that it has always had.
             return Ok(Some(Refusal::Garbled.encode(Format::Four)));
         };
+        if format >= Format::Six {
+            self.head.shared = Some(self.head.last_shared_commit());
+        }
         if (phase.is_some() || self.head.unfinished.is_some())
             && let ControlFlow::Break(outcome) = self.in_phases(txn, begun, proposal.as_ref(), phase)?
         {

@@ -9,28 +9,35 @@ use super::mutation::{Change, Fingerprint, Mutation};
 use super::packing::{pack, seal, unpack, unseal};
 use crate::{Committed, Position, ReadSet, codec, layout};
 
-/// The first byte of a transaction, which names the rules by which it is decided, for ever. Both formats have the same [`Body`].
+/// The first byte of a transaction, which names the rules by which it is decided, for ever. All formats have the same [`Body`].
 ///
 /// A replica refuses a transaction in any other format. So a release that adds one must not write it
 /// while an older release is in the cluster, or the two would decide differently.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Format {
     /// Arrays count as levels of nesting, an entity's size is that of its encoding, and refusals are stored in words.
     Four = 4,
     /// Nesting and sizes are counted as in Datastore, and a refusal is stored as a [`Refusal`](super::Refusal).
     /// A [`Phase`] may follow the body.
     Five = 5,
+    /// As [`Format::Five`], but from the first such transaction on, its group's head notes its last shared commit. It needs version 14.
+    Six = 6,
 }
 
 impl Format {
-    /// The format of new transactions.
-    pub const NEWEST: Format = Format::Five;
+    /// The format of clients' writes, once the cluster's version allows it.
+    pub const NEWEST: Format = Format::Six;
+
+    fn of(unpacked: &[u8]) -> Option<Format> {
+        [Format::Six, Format::Five, Format::Four].into_iter().find(|&it| unpacked.starts_with(&[it as u8]))
+    }
 }
 
 /// A checked transaction, or the cancellation of one, that is ready to be proposed. Its stamps are in
 /// microseconds: `now` since 1970, and `begun` of a time that never goes far back, whatever wall clocks do.
 #[derive(Clone, Debug)]
 pub struct Commit {
+    format: Format,
     id: TxnId,
     tenant: Tenant,
     begun: u64,
@@ -79,7 +86,18 @@ impl Commit {
         let rest = codec::checksum(&(id, begun, now, read_set.checksum()));
         let checksum = mutations.iter().map(|mutation| mutation.checksum).fold(rest, u64::wrapping_add);
         let changes = mutations.into_iter().map(|mutation| mutation.change).collect();
-        Commit { id, tenant, begun, now: Some(now), referral: None, read_set, changes, phase: None, checksum }
+        Commit {
+            format: Format::Five,
+            id,
+            tenant,
+            begun,
+            now: Some(now),
+            referral: None,
+            read_set,
+            changes,
+            phase: None,
+            checksum,
+        }
     }
 
     /// Records that the log of `group` decides the transaction, unless a cancellation comes first. Only the node that
@@ -91,7 +109,18 @@ impl Commit {
     /// Makes sure that the transaction never commits, or else learns its outcome.
     pub fn cancel(id: TxnId, begun: u64) -> Commit {
         let (tenant, read_set, changes) = Default::default();
-        Commit { id, tenant, begun, now: None, referral: None, read_set, changes, phase: None, checksum: 0 }
+        Commit {
+            format: Format::Five,
+            id,
+            tenant,
+            begun,
+            now: None,
+            referral: None,
+            read_set,
+            changes,
+            phase: None,
+            checksum: 0,
+        }
     }
 
     /// Locks one participant of a transaction over several groups. Its primary must be told the `others`.
@@ -127,6 +156,12 @@ impl Commit {
     fn of_queue(phase: Phase, now: u64, mutations: Vec<Mutation>) -> Commit {
         let id = TxnId(codec::with_encoded(&phase, codec::strong_hash));
         Commit::new(id, 0, now, ReadSet::default(), mutations).in_phase(phase)
+    }
+
+    /// The same in a later format than [`Format::Five`], which every cluster knows. Copies of one transaction may differ in that, and it still applies once.
+    #[must_use]
+    pub fn in_format(self, format: Format) -> Commit {
+        Commit { format, ..self }
     }
 
     fn in_phase(self, phase: Phase) -> Commit {
@@ -166,13 +201,13 @@ impl Commit {
     /// Does the same as [`Commit::into_txn`], and then decodes the result as a replica will. It returns `None` if anything
     /// has changed in memory, while it waited or while it was encoded, or if the mutations are not for this `group`.
     pub fn into_checked_txn(self, group: GroupId) -> Option<Txn> {
-        let checksum = self.now.map(|_| self.checksum);
-        Some(self.into_txn()).filter(|txn| checksum_of(txn, group) == checksum)
+        let (checksum, format) = (self.now.map(|_| self.checksum), self.format);
+        Some(self.into_txn()).filter(|txn| checksum_of(txn, format, group) == checksum)
     }
 
     /// Encodes and compresses the transaction for the log.
     pub fn into_txn(self) -> Txn {
-        let Commit { id, tenant, begun, now, referral, read_set, changes, phase, .. } = self;
+        let Commit { format, id, tenant, begun, now, referral, read_set, changes, phase, .. } = self;
         let writes = footprint(&changes);
         let size = changes.iter().map(|change| change.row.len() + change.size() + 32).sum::<usize>();
         let fingerprint = Fingerprint::of_changes(changes.iter());
@@ -182,7 +217,7 @@ impl Commit {
                 proposal: now.map(|now| Proposal { now, referral, fingerprint, read_set, changes }),
             };
             let buffer = Vec::with_capacity(size + read_set.len() + 64);
-            let plain = postcard::to_io(&(Format::NEWEST as u8, body), buffer);
+            let plain = postcard::to_io(&(format as u8, body), buffer);
             let add = |plain, phase| postcard::to_io(phase, plain);
             plain.and_then(|plain| phase.iter().try_fold(plain, add)).expect("a vector takes any value")
         });
@@ -202,9 +237,9 @@ fn footprint(changes: &[Change]) -> Footprint {
 }
 
 /// The checksum of the [`Commit`] that an encoded transaction stands for, if its parts fit together.
-fn checksum_of(txn: &Txn, group: GroupId) -> Option<u64> {
+fn checksum_of(txn: &Txn, format: Format, group: GroupId) -> Option<u64> {
     let unpacked = unpack(unseal(txn)?)?;
-    let (Body { begun, proposal }, phase) = Body::split(Format::NEWEST, &unpacked)?;
+    let (Body { begun, proposal }, phase) = Body::split(format, &unpacked)?;
     let Proposal { now, referral, fingerprint, read_set, changes } = proposal?;
     let read_set: ReadSet = postcard::from_bytes(read_set).ok()?;
     let is_sound = referral.is_none()
@@ -233,7 +268,7 @@ pub fn proposed_entities(txn: &Txn) -> Vec<Vec<u8>> {
 /// a queue, which also rests on another group's state, it is the least version that the step can have.
 pub fn shared_version(txn: &Txn) -> Option<u64> {
     let unpacked = unseal(txn).and_then(unpack)?;
-    let (body, phase) = Body::split(Format::Five, &unpacked)?;
+    let (body, phase) = Body::split(Format::of(&unpacked)?, &unpacked)?;
     match *phase? {
         Phase::Deliver { .. } | Phase::Remove(_) => Some(body.proposal?.now),
         Phase::Decide(results) => Some(results.version),
@@ -275,8 +310,7 @@ pub fn dealing(txn: &Txn) -> Option<Dealing> {
 impl<'a> Body<'a> {
     /// Decodes and validates an unpacked body. Returns `None` for garbage, which only a faulty node sends.
     pub fn decode(unpacked: &'a [u8]) -> Option<(Format, Body<'a>, Option<Box<Phase>>)> {
-        let format =
-            [Format::Five, Format::Four].into_iter().find(|&it| unpacked.starts_with(&[it as u8]))?;
+        let format = Format::of(unpacked)?;
         let (body, phase) = Body::split(format, unpacked)?;
         body.changes().iter().all(Change::is_well_formed).then_some((format, body, phase))
     }

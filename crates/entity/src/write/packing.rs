@@ -14,7 +14,7 @@ const LZ4: u8 = 0x80;
 /// A compressed body is padded to this fraction of its real size, because queues and batches are bounded by
 /// the packed size.
 const MAX_RATIO: usize = 4;
-const NEWEST_FORMAT: u8 = 5;
+const NEWEST_FORMAT: u8 = super::Format::NEWEST as u8;
 const CHECKSUM_BYTES: usize = 8;
 
 /// Compresses the body of a transaction, unless that would not make it shorter.

@@ -96,7 +96,11 @@ impl History {
                 let (sending, sender) = (self.commit_of(sent_by("U/2")), group("U/2"));
                 self.sender.apply(&[sending]);
                 let outbox = self.sender.read(&Read::outbox(sender, GroupId::default()));
-                OutboxPage::pack(sender, &outbox, now).unwrap().parcels.remove(0).txn
+                OutboxPage::pack(sender, &outbox, now, quorate_entity::Format::NEWEST)
+                    .unwrap()
+                    .parcels
+                    .remove(0)
+                    .txn
             }
             2 => {
                 self.number += 1;

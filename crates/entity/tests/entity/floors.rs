@@ -47,8 +47,13 @@ fn a_delivery_and_its_removal_are_lifted() {
     let (mut sender, mut receiver) = (Replica::default(), Replica { floor: FLOOR, ..Replica::default() });
     sender.write([send(key("U/1"), upsert("U/2", &[]))]);
     let group = group_of(&key("U/1")).unwrap();
-    let page =
-        OutboxPage::pack(group, &sender.read(&Read::outbox(group, GroupId::default())), START).unwrap();
+    let page = OutboxPage::pack(
+        group,
+        &sender.read(&Read::outbox(group, GroupId::default())),
+        START,
+        quorate_entity::Format::NEWEST,
+    )
+    .unwrap();
     let parcel = &page.parcels[0];
     assert_eq!(receiver.apply(std::slice::from_ref(&parcel.txn))[0].version(), Some(FLOOR + 1));
 

@@ -1,7 +1,8 @@
 //! One group's part of a transaction over several. The simulator tests the whole.
 
 use quorate_entity::{
-    Basis, Check, Commit, Committed, Heed, Holder, Intent, Mutation, Outcome, Read, ReadSet, pb,
+    Basis, Check, Commit, Committed, Format, Heed, Holder, Intent, Mutation, Outcome, Read, ReadSet, pb,
+    shared_of,
 };
 
 use crate::build::{delete, increment, insert, int, key, query, scope, upsert};
@@ -104,4 +105,46 @@ fn locks_give_way_to_the_oldest_write_that_was_kept_out_but_not_for_ever() {
         assert_eq!((0..9).position(|_| locks(&mut replica, 2)), Some(refusals));
     }
     assert_eq!((100..200).position(|number| locks(&mut freed, number)), Some(32));
+}
+
+/// Bug 4600. The steps that end a transaction may have any format.
+#[test]
+fn a_head_notes_its_last_shared_commit_once_it_has_had_a_transaction_of_format_6() {
+    let mutations = || vec![Mutation::new(scope(), increment("U/1", "a"), || 0).unwrap()];
+    let write = |replica: &mut Replica, number, format| {
+        let commit = Commit::new(id(number), START, START + number, ReadSet::default(), mutations());
+        replica.apply(&[commit.in_format(format).into_txn()]).remove(0)
+    };
+    let shared = |replica: &Replica| shared_of(replica).unwrap();
+    let (mut new, mut old) = (Replica::default(), Replica::default());
+    write(&mut new, 1, Format::Six);
+    let first = write(&mut old, 1, Format::Five);
+    assert_eq!([&new, &old].map(shared), [0, START + 1]);
+    assert_eq!(write(&mut old, 1, Format::Six), first, "a copy in the other format gets the same outcome");
+    write(&mut old, 2, Format::Five);
+    assert_eq!((shared(&old), &old.entity("U/1").unwrap().properties["a"]), (START + 1, &int(2)));
+
+    let other = quorate_protocol::GroupId([9; 16]);
+    for (number, others, commits, expected) in [
+        (10, Some(vec![]), true, 0),
+        (20, Some(vec![other]), false, 0),
+        (30, Some(vec![other]), true, START + 35),
+        (40, None, false, START + 35),
+        (50, None, true, START + 55),
+    ] {
+        let lock =
+            Commit::lock(holder(number), others.clone(), START + number, ReadSet::default(), mutations());
+        let Outcome::Locked(results) = new.apply(&[lock.into_txn()]).remove(0) else {
+            panic!("it is not locked")
+        };
+        let version = START + number + 5;
+        let end = match (others, commits) {
+            (None, _) => Commit::resolve(holder(number), commits.then_some(version)),
+            (_, true) => Commit::decide(holder(number), Committed::new(version, results.fingerprint)),
+            (_, false) => Commit::cancel(id(number), START),
+        };
+        new.apply(&[end.into_txn()]);
+        write(&mut new, number + 8, Format::Six);
+        assert_eq!(shared(&new), expected, "{number}");
+    }
 }

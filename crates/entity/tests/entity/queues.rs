@@ -10,7 +10,8 @@ use crate::replica::{Replica, START};
 
 fn page(sender: &Replica, first: GroupId) -> OutboxPage {
     let group = group_of(&key("U/1")).unwrap();
-    OutboxPage::pack(group, &sender.read(&Read::outbox(group, first)), START).unwrap()
+    OutboxPage::pack(group, &sender.read(&Read::outbox(group, first)), START, quorate_entity::Format::NEWEST)
+        .unwrap()
 }
 
 fn remove(sender: &mut Replica, page: &OutboxPage) {

@@ -124,7 +124,8 @@ impl Round<'_> {
     ) -> Result<(OutboxPage, usize), Error> {
         let reply = self.read(sender, first, version).await?;
         let (now, bytes, router) = (self.stamp().await?, reply.body.len(), self.router);
-        let pack = move || OutboxPage::pack(sender, &reply, now);
+        let format = router.format_of_writes();
+        let pack = move || OutboxPage::pack(sender, &reply, now, format);
         let page = if bytes > MAX_INLINE_BYTES {
             let request =
                 Request::new(Class::Prepare, Tenant::default()).holding(bytes).with(Priority::Prepaid);

@@ -20,7 +20,9 @@ use bytes::Bytes;
 use futures_util::future::LocalBoxFuture;
 use quorate_admission::{Class, Rejected, Request};
 use quorate_cluster::Directory;
+use quorate_entity::Format;
 use quorate_entity::Outcome;
+use quorate_protocol::version::Feature;
 use quorate_protocol::{NodeId, ReadStamp};
 use quorate_route::{Floors, ROUTE_TIMEOUT, WriteLife};
 use quorate_transport::handshake::{Purpose, Transport};
@@ -61,6 +63,15 @@ impl Deref for Router {
 }
 
 impl Router {
+    /// The newest format of transactions that the cluster's version allows.
+    pub fn format_of_writes(&self) -> Format {
+        if self.replicas().directory.map().allows(Feature::TransactionFormat6) {
+            Format::Six
+        } else {
+            Format::Five
+        }
+    }
+
     pub(crate) fn start(
         worker: Rc<Worker>,
         config: Arc<Config>,

@@ -56,7 +56,7 @@ impl Courier for Postman {
         else {
             unreachable!()
         };
-        Ok(OutboxPage::pack(sender, &reply, self.0.stamp()).unwrap())
+        Ok(OutboxPage::pack(sender, &reply, self.0.stamp(), quorate_entity::Format::NEWEST).unwrap())
     }
 }
 
@@ -95,9 +95,13 @@ pub fn judge(works: &[Rc<Work>], groups: &Groups) -> Result<(), String> {
             let get = |entity| found(&read(to, lookup(receiver, entity).1));
             let arrived = Vec::from_iter(queue.iter().filter_map(|it| get(it.2)));
             let due = Vec::from_iter(queue.iter().filter(|it| it.1 <= time).map(|it| it.2));
-            let page =
-                OutboxPage::pack(id_of(sender), &read(from, Read::outbox(id_of(sender), id_of(receiver))), 0)
-                    .unwrap();
+            let page = OutboxPage::pack(
+                id_of(sender),
+                &read(from, Read::outbox(id_of(sender), id_of(receiver))),
+                0,
+                quorate_entity::Format::NEWEST,
+            )
+            .unwrap();
             let queued = page
                 .parcels
                 .iter()

@@ -260,7 +260,7 @@ impl Committer for Home<'_> {
     }
 
     async fn pack(&self, group: GroupId, step: Commit) -> Result<Txn, Lost> {
-        Ok(step.into_checked_txn(group).unwrap())
+        Ok(step.in_format(quorate_entity::Format::NEWEST).into_checked_txn(group).unwrap())
     }
 
     async fn send_for_client(&self, group: GroupId, txn: Txn) -> Result<Outcome, Lost> {

@@ -182,6 +182,7 @@ impl<R: Rows> Group<'_, R> {
         self.release(&intent, commit.map(|(version, _)| version))?;
         match record {
             Some(record) if commit.is_some() => {
+                self.head.note_shared_commit();
                 self.put(layout::record_row(txn), Some(Record { commit, ..record }.encode()))?
             }
             Some(_) => self.delete_record(txn)?,
@@ -201,6 +202,9 @@ impl<R: Rows> Group<'_, R> {
         self.unfinished().stop_waiting_for(holder.txn);
         if let Some(intent) = self.unfinished().intent.take_if(|it| it.holder == holder && !it.is_primary) {
             self.release(&intent, version.map(|it| if SpanRule::VersionIsShared.holds() { it } else { 0 }))?;
+            if version.is_some() {
+                self.head.note_shared_commit();
+            }
         } else if self.recall(holder.lock_id(), holder.begun)?.is_none() {
             // The Lock may still be on its way.
             self.head.dedup.record(

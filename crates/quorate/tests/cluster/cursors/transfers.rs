@@ -10,7 +10,7 @@ use super::libraries::{GO, JAVA, Library, entities, is_unfinished};
 use crate::build::{filler, int, mutation};
 use crate::client::pb::read_options::{ConsistencyType, ReadConsistency};
 use crate::client::{Client, integer, key, pb, write};
-use crate::open::{all_of, insist, three_regions};
+use crate::open::{all_of, connect, insist, outside_a_transaction, three_regions};
 use crate::serve::Server;
 use crate::spanning::set;
 
@@ -171,6 +171,22 @@ async fn transactions_that_stay_on_one_side_hold_nothing_up() {
     ];
     let shown = all_but([(7, 101), (8, 51), (9, 150)]);
     examine(&transactions, [shown.clone(), shown]).await;
+}
+
+/// All parts of a commit outside a transaction may have one version, and a busy group has more commits than a node would follow back.
+#[tokio::test]
+async fn writes_on_both_sides_that_share_no_transaction_hold_nothing_up() {
+    let folder = TempDir::new().unwrap();
+    let server = Server::start(folder.path(), &[]);
+    open_accounts(&Client::new(&server.address)).await;
+    for (way, last) in [(Way::ByKeys, 120), (Way::InKeyOrder, 140), (Way::ByRank, 160)] {
+        let read = Begun::new(Library(&server.address, GO), None, way).await;
+        for balance in last - 11..=last {
+            let commit = outside_a_transaction(vec![account(1, balance), account(9, balance)]);
+            connect(&server.address).commit(commit).await.unwrap();
+        }
+        assert_eq!(read.finish().await.map(|it| it[&9]), Ok(last), "{way:?}");
+    }
 }
 
 /// A query in the order of the keys outlasts the loss of any session but that of its cursor's group.
