@@ -6,17 +6,10 @@
 
 **The cause.** Each reply has a time of its own. So has each reply of a lookup that defers keys.
 
-**The fix.** **This bug is open.**
+**The fix.** From version 14, a head notes its last shared commit, and a later reply is checked for a transaction that an earlier one lacks. It then goes on in the earlier state where that cannot be stale, and is otherwise refused. [The design's entry](../transactions/the-replies-of-one-read.md) has the options, and what is left for lookups.
 
-| Option | Why not |
-|---|---|
-| Read all batches at the first one's time | This was tried from the client, with a job that updates 15,000 groups in pages of 500. Each page must look at all groups that have changed since, so its time rose from 105 to 578 ms, against a steady 120. A large job would never end. A query from a stored cursor would also be stale |
-| Abort the query | A scan of a busy project would never end |
-| Keep the first batch's states of the groups ahead | It has no bound in memory, and is stale too |
-| Carry the time in a lookup's deferred keys | Clients pass on nothing but the keys and their order |
+This entry used to say that no fix keeps the scans of a busy project working. That holds only for a current query of Go or Python beside transactions that really write on both sides of its cursor.
 
-For a current query of Go, Python or the bare API, no fix keeps scans of a busy project working. As in bug 415, the request for the next batch can be a new query. Once a transaction has written on both sides of the cursor, the answer is stale, or shows part of it, or is a refusal. Beside transfers between groups, nearly every batch would be refused.
+**The tests.** Those in `cursors::transfers`, and `a_head_notes_its_last_shared_commit_once_it_has_had_a_transaction_of_format_6`.
 
-**The test.** `known_issue_4600_*`, which is expected to fail. It covers the query.
-
-**The cost.** None.
+**The cost.** A head takes one more byte, or eight if it has shared a commit or is older than version 14.

@@ -6,7 +6,7 @@
 
 **The cause.** A bare majority takes no census in the background, so no time is closed unless a read asks.
 
-**The fix.** None. Censuses in the background stop large writes on a narrow link (5201), which is worse, and waiting 1.5 s before them was not enough. Pacing them by the link's backlog was not tried.
+**The fix.** None, but [the partial fix of 4604](../transactions/the-replies-of-one-read.md#a-lone-node) spares lookups of groups that have shared no transaction meanwhile. The test now makes a query. Censuses in the background stop large writes on a narrow link (5201), which is worse, and waiting 1.5 s before them was not enough. Pacing them by the link's backlog was not tried.
 
 **The test.** `known_issue_5311_a_bare_majority_keeps_recent_times_closed` is expected to fail.
 
