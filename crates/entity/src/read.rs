@@ -180,7 +180,7 @@ impl Read {
     pub fn letters(scope: Scope, mut request: ScanGroupsRequest) -> Result<Read, Invalid> {
         request.check()?;
         let from = std::mem::take(&mut request.start_message);
-        let letters = Underway::Letters(ScanGroupsRequest { kind: String::new(), ..request }, from);
+        let letters = Underway::Letters(Box::new(ScanGroupsRequest { kind: String::new(), ..request }), from);
         Ok(Read::of(scope, GroupId::default(), Request::Underway(Box::new(letters))).1)
     }
 

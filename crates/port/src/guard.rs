@@ -36,6 +36,7 @@ pub trait Pass: Clone + 'static {
 }
 
 /// The keeper of a port that takes no tokens, and its pass. Neither can exist.
+#[derive(Clone)]
 pub enum NoTokens {}
 
 impl Keeper for NoTokens {

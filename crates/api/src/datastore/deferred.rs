@@ -15,11 +15,12 @@ use quorate_protocol::version::Feature;
 use quorate_worker::{Consistency, ReadRequest, SnapshotUse};
 use tonic::{Code, Status};
 
+use super::Call;
 use super::cut::Round;
 use super::read::Reads;
-use super::{Call, in_slices};
 use quorate_call::errors;
 use quorate_call::message::Message;
+use quorate_call::parts::in_slices;
 use quorate_call::prepare::NOTE_FIELD;
 
 const GROUPS_AT_ONCE: usize = 128;

@@ -23,7 +23,7 @@ const PAGE: &str = "a page of queued messages";
 #[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Underway {
     /// The first letters of a group of this scan, from a [place](Posted::place) on.
-    Letters(ScanGroupsRequest, Vec<u8>),
+    Letters(Box<ScanGroupsRequest>, Vec<u8>),
     /// A receiver's mark for this sender.
     Mark(GroupId),
     /// A receiver's first marks, from that for the sender with this position on.

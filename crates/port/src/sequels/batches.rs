@@ -12,7 +12,7 @@ use quorate_entity::pb::read_options::ConsistencyType;
 use quorate_entity::{Batch, Rest, pb, put_bytes};
 use tonic::Status;
 
-use crate::{Backend, Call, PassOf};
+use crate::backend::{Backend, Call, PassOf};
 
 /// The fields of a `RunQueryRequest` that change from batch to batch. Protobuf merges messages that are joined end to end, so one of
 /// these after a request replaces those that it has.

@@ -22,7 +22,8 @@ use tonic::{Code, Status};
 /// The number of `keys` in a lookup, and of `deferred` in its reply.
 const KEYS_FIELD: u32 = 3;
 const OPTIONS_FIELD: u32 = 1;
-const PROJECT_FIELD: u32 = 8;
+/// Those of `project_id` and `database_id`.
+const DATABASE_FIELDS: [u32; 2] = [8, 9];
 // The fields of a `Key`, and one of its partition.
 const PARTITION_FIELD: u32 = 1;
 const PATH_FIELD: u32 = 2;
@@ -170,7 +171,8 @@ impl Lookup {
             None => false,
         };
         let mut hasher = AWAITED.hasher.build_hasher();
-        (self.library as u8, may_lag, contents_of(&self.request, PROJECT_FIELD).last()).hash(&mut hasher);
+        (self.library as u8, may_lag, DATABASE_FIELDS.map(|it| contents_of(&self.request, it).last()))
+            .hash(&mut hasher);
         for key in contents_of(message, KEYS_FIELD) {
             let partition = contents_of(key, PARTITION_FIELD).last().unwrap_or_default();
             contents_of(partition, NAMESPACE_FIELD).last().unwrap_or_default().hash(&mut hasher);

@@ -6,7 +6,7 @@ mod deferred;
 
 use tonic::Status;
 
-use super::{Backend, Call, PassOf};
+use crate::backend::{Backend, Call, PassOf};
 use quorate_call::{Message, Method};
 
 /// Has the backend answer a call.

@@ -49,12 +49,8 @@ async fn a_snapshot_query_from_an_unfinished_cursor_continues_its_read() {
     let root = value(pb::value::ValueType::KeyValue(key(&[("Tally", 1)])));
     let filter = Some(filter("__key__", Op::HasAncestor, root));
     for (limit, last) in [(None, 6), (Some(10), 9)] {
-        let query = pb::Query {
-            filter: filter.clone(),
-            start_cursor: cursor.clone(),
-            limit: limit.map(Into::into),
-            ..Default::default()
-        };
+        let query =
+            pb::Query { filter: filter.clone(), start_cursor: cursor.clone(), limit, ..Default::default() };
         let first = client.query(Some(how.clone()), query.clone()).await.unwrap();
         let rest = pb::Query { limit: None, ..query };
         let found =
