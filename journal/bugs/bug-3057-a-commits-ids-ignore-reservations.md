@@ -1,6 +1,7 @@
 # Bug 3057: a commit's ids ignore reservations
 
-**This bug is open.**
+**This bug is open in part.** A collision used to get `ALREADY_EXISTS`, which blames the program. At 10,000 inserts a second among 10^10 siblings, that would happen every 45 s. It now gets `ABORTED`, and the next attempt draws another id (`a_commit_whose_random_id_is_taken_is_aborted_and_can_be_run_again`).
+A commit outside a transaction that a node itself splits among several groups still gets the old error.
 
 **Who found it.** An independent audit of the documents and the journal, at `729cc945`.
 
@@ -8,7 +9,7 @@
 
 **The cause.** Such ids are derived from the transaction's id, so that any node gives a repeated commit the same ones. They are not compared with the reservations.
 
-**Why it is open.** A commit could draw its id just before `ReserveIds` is called, with the same chance of 2^-52 for each reserved sibling. So no check can make a program safe, and the insert's `ALREADY_EXISTS` has to stay. These were considered, and not built:
+**Why it is open.** A commit could draw its id just before `ReserveIds` is called, with the same chance of 2^-52 for each reserved sibling. So no check can make a program safe. These were considered, and not built:
 
 | Option | What stands against it |
 |---|---|

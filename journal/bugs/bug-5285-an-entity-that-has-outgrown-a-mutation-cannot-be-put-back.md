@@ -8,9 +8,11 @@
 
 **The fix.** The writer splits a batch at that refusal, down to the entity. It then sends that in one transaction: an upsert with some properties, and masked ones with the others. A conflict with its base version fails all of them.
 
-**This bug is open in part.** If a single property is too heavy, the command writes all other entities, names that key, and fails. A restore of the whole cluster has it.
-An embedded entity could be sent by deeper paths. An array can grow only by `appendMissingElements`, which would silently drop the equal elements of a file that was edited. Neither has been built.
+If a single property was too heavy, that did not help. From format 6, the log refuses masks and transforms that make such a property.
+The first design held the whole entity to the limit. But an older export's heavy entity is imported by masks, so it would have been refused. A property that does not grow is not refused either.
 
-**The test.** `an_entity_that_has_outgrown_a_mutation_comes_back`. `known_issue_5285_a_property_that_has_outgrown_a_mutation_comes_back` is expected to fail.
+An entity that had such a property before the upgrade keeps it. The commands then write all other entities, name that key, and fail. A restore of the whole cluster has it.
 
-**The cost.** None for other entities.
+**The tests** are `an_entity_that_has_outgrown_a_mutation_comes_back` and `masks_cannot_make_a_property_that_no_mutation_could_carry`.
+
+**The cost.** One more pass over an edited entity of over 8 KiB.

@@ -14,6 +14,8 @@ pub struct Restored {
     pub group: GroupId,
     /// The version of its last commit.
     pub version: u64,
+    /// The version of its last erasure, or 0.
+    pub erased: u64,
     /// The key of each entity's row and its encoded `EntityResult`, in the order of the keys.
     pub entities: Vec<(Vec<u8>, Bytes)>,
     /// The rows of the messages that it has yet to send, and of how far it has received others' messages.
@@ -136,10 +138,12 @@ impl Rebuild {
         };
         let version = version_of(&state);
         let version = version.map_err(|_| unusable("its head makes no sense"))?;
+        let erased = quorate_entity::erased_at(&state)
+            .map_err(|_| unusable("its record of deletions makes no sense"))?;
         let (mut rows, changes) = state.into_parts();
         rows.write(changes);
         rows.0.retain(|key, _| is_entity(key) || is_of_queue(key));
         let (entities, queues) = rows.0.into_iter().partition(|(key, _)| is_entity(key));
-        Ok(version.map(|version| Restored { group: self.group, version, entities, queues }))
+        Ok(version.map(|version| Restored { group: self.group, version, erased, entities, queues }))
     }
 }

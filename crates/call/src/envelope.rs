@@ -2,7 +2,8 @@
 //!
 //! Two bytes on the wire can become a kilobyte in memory, so a request's length says little about its cost.
 
-use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
+pub use quorate_entity::weight::next_field;
+use quorate_entity::weight::{Data, ENTITY_WEIGHT, Weighed};
 use tonic::Status;
 
 use super::request::{MUTATIONS_FIELD, Method};
@@ -17,11 +18,6 @@ const KEYS_FIELD: u32 = 1;
 const MAX_ITEMS: usize = 100_000;
 /// The most other fields. No request has more than a few, unless it repeats them.
 const MAX_OTHER_FIELDS: usize = 100;
-/// Protobuf's own limit.
-const MAX_NESTING: usize = 100;
-/// What any string or message weighs, beside its content.
-const FIELD_WEIGHT: usize = 160;
-const NUMBER_WEIGHT: usize = 8;
 
 /// What a node needs to know of a request before it is that request's turn.
 pub struct Envelope<'a> {
@@ -62,34 +58,6 @@ impl<'a> Envelope<'a> {
     }
 }
 
-/// Takes one field: its number, and its content if it is a string or a message. `None` if it is malformed.
-#[inline]
-pub fn next_field<'a>(message: &mut &'a [u8]) -> Option<(u32, Option<&'a [u8]>)> {
-    // Most fields are strings or messages whose number and length take one byte each.
-    if let [key @ 0x08..0x80, length @ ..0x80, rest @ ..] = *message
-        && key & 7 == WireType::LengthDelimited as u8
-    {
-        let content;
-        (content, *message) = rest.split_at_checked(usize::from(*length))?;
-        return Some((u32::from(key >> 3), Some(content)));
-    }
-    next_other_field(message)
-}
-
-fn next_other_field<'a>(message: &mut &'a [u8]) -> Option<(u32, Option<&'a [u8]>)> {
-    match decode_key(message).ok()? {
-        (number, WireType::LengthDelimited) => {
-            let length = decode_varint(message).ok()?.try_into().ok()?;
-            Some((number, Some(message.split_off(..length)?)))
-        }
-        // Datastore's messages have no groups, and skipping one could take long.
-        (_, WireType::StartGroup) => None,
-        (number, wire_type) => {
-            skip_field(wire_type, number, message, DecodeContext::default()).ok().map(|()| (number, None))
-        }
-    }
-}
-
 /// The messages of Datastore's API that can hold any number of others. Most variants have their message's name.
 #[derive(Clone, Copy)]
 pub enum Part {
@@ -97,12 +65,7 @@ pub enum Part {
     Mutation,
     Transform,
     Mask,
-    Entity,
-    /// An entry of an entity's properties, or a parameter of a GQL query.
-    Property,
-    Value,
-    Array,
-    Key,
+    Data(Data),
     Query,
     Filter,
     CompositeFilter,
@@ -112,64 +75,37 @@ pub enum Part {
     NamedParameter,
 }
 
-impl Part {
-    /// Whether decoding and checking `message` would take more than about `most` bytes of memory, or
-    /// nanoseconds. Finding that out takes a small part of that time. A malformed message counts as too heavy.
-    pub fn outweighs(self, message: &[u8], mut most: usize) -> bool {
-        self.weigh(message, 0, &mut most).is_none()
-    }
-
-    /// Takes the weight of `message` from `left`, and returns `None` if that is not enough.
-    fn weigh(self, mut message: &[u8], depth: usize, left: &mut usize) -> Option<()> {
-        *left = left.checked_sub(self.own_weight(message.len())).filter(|_| depth <= MAX_NESTING)?;
-        while !message.is_empty() {
-            match next_field(&mut message)? {
-                (number, Some(content)) => match self.inner(number) {
-                    Some(part) => part.weigh(content, depth + 1, left)?,
-                    None => *left = left.checked_sub(FIELD_WEIGHT + content.len())?,
-                },
-                (_, None) => *left = left.checked_sub(NUMBER_WEIGHT)?,
-            }
-        }
-        Some(())
-    }
-
+impl Weighed for Part {
     fn own_weight(self, length: usize) -> usize {
-        FIELD_WEIGHT
-            + match self {
-                // An entity's properties are in a tree, whose smallest node has room for eleven.
-                Part::Entity | Part::Mutation => 1400,
-                // Its partition is filled in, and its group is hashed.
-                Part::Key => 600,
-                // Each of a query's clauses may get a copy.
-                Part::PropertyFilter => 8192 + 4 * length,
-                // Every two bytes of a path can be a name of their own.
-                Part::Mask => 16 * length,
-                _ => 0,
-            }
+        match self {
+            Part::Data(data) => data.own_weight(length),
+            Part::Mutation => ENTITY_WEIGHT,
+            // Each of a query's clauses may get a copy.
+            Part::PropertyFilter => 8192 + 4 * length,
+            // Every two bytes of a path can be a name of their own.
+            Part::Mask => 16 * length,
+            _ => 0,
+        }
     }
 
-    /// What the field with this number holds.
     fn inner(self, number: u32) -> Option<Part> {
         use Method::*;
         Some(match (self, number) {
-            (Part::Request(Lookup), 3) | (Part::Request(AllocateIds | ReserveIds), 1) => Part::Key,
+            (Part::Data(data), _) => Part::Data(data.inner(number)?),
+            (Part::Request(Lookup), 3)
+            | (Part::Request(AllocateIds | ReserveIds), 1)
+            | (Part::Mutation, 7) => Part::Data(Data::Key),
             (Part::Request(Lookup), 5) | (Part::Request(RunQuery), 10) | (Part::Mutation, 9) => Part::Mask,
             (Part::Request(RunQuery), 3) | (Part::Aggregation, 1) => Part::Query,
             (Part::Request(RunAggregationQuery), 3) => Part::Aggregation,
             (Part::Request(RunQuery | RunAggregationQuery), 7) => Part::Gql,
             (Part::Request(Commit), MUTATIONS_FIELD) => Part::Mutation,
-            (Part::Mutation, 4..=6) | (Part::Value, 6) => Part::Entity,
-            (Part::Mutation, 7) | (Part::Entity, 1) | (Part::Value, 5) => Part::Key,
+            (Part::Mutation, 4..=6) => Part::Data(Data::Entity),
             (Part::Mutation, 12) => Part::Transform,
-            (Part::Transform, 6 | 7) | (Part::Value, 9) => Part::Array,
-            (Part::Transform, 3..=5) | (Part::Property, 2) | (Part::Array, 1) | (Part::PropertyFilter, 3) => {
-                Part::Value
-            }
-            // A vector search has its value where a property has.
-            (Part::Entity, 3) | (Part::Gql, 4) | (Part::NamedParameter, 2) | (Part::Query, 13) => {
-                Part::Property
-            }
+            (Part::Transform, 6 | 7) => Part::Data(Data::Array),
+            (Part::Transform, 3..=5) | (Part::PropertyFilter, 3) => Part::Data(Data::Value),
+            // A parameter of a GQL query and a vector search have their values where a property has.
+            (Part::Gql, 4) | (Part::NamedParameter, 2) | (Part::Query, 13) => Part::Data(Data::Property),
             (Part::Gql, 5) => Part::NamedParameter,
             (Part::Query, 4) | (Part::CompositeFilter, 2) => Part::Filter,
             (Part::Filter, 1) => Part::CompositeFilter,

@@ -9,6 +9,8 @@ use prost::Message;
 use quorate_entity::global::GlobalQuery;
 use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
 use quorate_entity::pb::run_aggregation_query_request;
+use quorate_entity::weight::Weighed;
+use quorate_entity::weight::{MAX_DECODED_BYTES, SURELY_LIGHT_BYTES};
 use quorate_entity::{Habits, Invalid, Mutation, ParseError, Read, Scope, pb};
 use quorate_protocol::{GroupId, TxnId};
 use quorate_txn::{Handle, spanning};
@@ -23,8 +25,6 @@ use super::writes::{Writes, check_mode, check_reply_size, groups_beyond};
 use super::{Naming, errors, ids, invalid};
 use crate::token::{Access, Grant, unguessable};
 
-/// The most memory that decoding one mutation, or any other request, may take.
-const MAX_DECODED_BYTES: usize = 64 << 20;
 /// The number of `read_options` in all three reads, and that of `transaction` in those options.
 const READ_OPTIONS_FIELD: u32 = 1;
 const TRANSACTION_FIELD: u32 = 2;
@@ -244,8 +244,8 @@ pub fn set_apart<'a>(
 }
 
 fn check_weight(part: Part, message: &[u8]) -> Result<(), Status> {
-    // No byte weighs as much as 8 KiB. A short message that is malformed gets a better error from its decoder.
-    if message.len() > MAX_DECODED_BYTES >> 13 && part.outweighs(message, MAX_DECODED_BYTES) {
+    // A short message that is malformed gets a better error from its decoder.
+    if message.len() > SURELY_LIGHT_BYTES && part.outweighs(message, MAX_DECODED_BYTES) {
         return Err(Status::invalid_argument(format!(
             "a mutation or a request is malformed, or exceeds the limit of {} MiB once decoded, which is about \
              400,000 values or 30,000 embedded entities or keys. Nothing was written. Split it up.",

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use prost::Message as _;
 use quorate_entity::pb::read_options::ConsistencyType;
+use quorate_entity::weight::Weighed;
 use quorate_entity::{Mutation, pb, put_bytes};
 use quorate_protocol::GroupId;
 use quorate_txn::{Ending, Fate, Handle, Primary, Terms};

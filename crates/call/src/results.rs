@@ -1,8 +1,10 @@
 //! The reply to a commit. Its parts wait for seconds, for a log or for other groups, so they have a checksum.
 
 use prost::Message as _;
-use quorate_entity::{Committed, Mutation, checksum, pb};
+use quorate_entity::{Committed, Mutation, Outcome, checksum, describe, pb};
+use tonic::{Code, Status};
 
+use crate::errors;
 use crate::message::Message;
 
 /// What is known so far of the reply to a commit.
@@ -42,6 +44,18 @@ impl Results {
     /// Adds the outcome of all mutations.
     pub fn add_all(&mut self, committed: Committed) {
         self.add((0..self.keys.len()).collect(), committed)
+    }
+
+    /// The error of a commit that has failed so. If an id that it has drawn was taken, that is no fault of its program's.
+    pub fn explain(&self, failure: Status) -> Status {
+        let is_taken = |key: &pb::Key| {
+            errors::verdict(Outcome::AlreadyExists { key: describe(key) })
+                .is_err_and(|it| it.message() == failure.message())
+        };
+        match failure.code() == Code::AlreadyExists && self.keys.iter().flatten().any(is_taken) {
+            true => errors::aborted("the id that was drawn for an incomplete key belongs to another entity"),
+            false => failure,
+        }
     }
 
     /// The highest version among the outcomes.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use quorate_protocol::{Effort, Entry, Slot, TxnId};
 
 use crate::head::Head;
-use crate::write::{DedupTable, Unfinished, Window, apply_observed};
+use crate::write::{DedupTable, RecentChanges, Unfinished, Window, apply_observed};
 use crate::{Catalog, Commit, Corrupt, MemoryRows, Mutation, Record, layout};
 
 /// The state must fit in one page.
@@ -78,7 +78,9 @@ impl GivenUp {
             DedupTable::forgetting_before(running_time),
             (!unfinished.is_empty()).then(|| unfinished.into()),
         );
-        let head = Head { version, missing_since: version, written, dedup, unfinished, ..Head::unwritten() };
+        let recent = RecentChanges::forgetting_up_to(written);
+        let head =
+            Head { version, missing_since: version, written, dedup, recent, unfinished, ..Head::unwritten() };
         rows.insert(layout::HEAD.into(), head.encode());
         rows
     }

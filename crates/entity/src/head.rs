@@ -157,6 +157,11 @@ impl Head {
         self.shared.unwrap_or(if self.version == UNWRITTEN { 0 } else { self.version })
     }
 
+    /// Whether a transaction of [`Format::Six`](crate::Format::Six) has reached the group, so that every replica knows that format's rows.
+    pub fn has_met_format_six(&self) -> bool {
+        self.shared.is_some()
+    }
+
     /// Notes that its last commit has written other groups too.
     pub fn note_shared_commit(&mut self) {
         self.shared = self.shared.and(Some(self.version));

@@ -3,7 +3,7 @@
 //! | key | value |
 //! |---|---|
 //! | `c` id | a primary's [record](crate::Record) of a transaction over several groups |
-//! | `d` \[place\] | a [page of the record of deletions](crate::write::DeletionPage) |
+//! | `d` \[place or number\] | a [page of the record of deletions](crate::write::DeletionPage) |
 //! | `e` kind path | the entity, as an encoded `EntityResult` |
 //! | `h` | the [head](crate::head::Head) |
 //! | `i` number \[ancestor\] values path | an [index row](crate::index::Row), local to a replica |
@@ -25,6 +25,9 @@ use crate::message::Key;
 use crate::ordered::{self, END, KEY};
 use crate::queue::{OUTBOX_KIND, Position};
 use crate::short_bytes::ShortBytes;
+
+/// The kind of the key that stands for a whole group: its child with the id 1.
+pub const GROUP_KIND: &str = "__entity_group__";
 
 /// The first byte of the key of a primary's record.
 pub const RECORD: u8 = b'c';
@@ -207,6 +210,16 @@ pub fn recent_row(number: u64) -> Vec<u8> {
 /// The key of the full page of deletions that has this place in their ring.
 pub fn deletions_row(place: u8) -> Vec<u8> {
     [DELETIONS, &[place]].concat()
+}
+
+/// The key of the full page of deletions that has this number, unless it lies in the ring.
+pub fn listed_deletions_row(number: u64) -> Vec<u8> {
+    [DELETIONS, &number.to_be_bytes()].concat()
+}
+
+/// Whether a mutation of the entity with this row orders the erasure of its group.
+pub fn is_erasure(row: &[u8]) -> bool {
+    row.get(1) == GROUP_KIND.as_bytes().first() && is_of_kind(row, GROUP_KIND.as_bytes())
 }
 
 /// The hash that stands for an entity's row among the results of a transaction's query, and in the record of deletions.

@@ -74,6 +74,7 @@ mod stored;
 mod validate;
 mod value;
 pub mod watch;
+pub mod weight;
 mod write;
 
 pub use cached_listing::CachedListing;
@@ -88,6 +89,7 @@ pub use index::{
     drop_indexes, make_room, upkeep, wrong_indexes,
 };
 pub use key::{Scope, describe, group_of, tenant_of};
+pub use layout::GROUP_KIND;
 pub use layout::{
     HEAD as HEAD_ROW, UNDO as UNDO_ROW, is_busy, is_entity, is_never_replaced, is_replicated, kind_of_row,
 };
@@ -106,7 +108,7 @@ pub use stored::{keys_of, root_of};
 pub use validate::validate_row;
 pub use value::timestamp;
 pub use write::{
-    Applied, Commit, Committed, Dealing, Fingerprint, Format, Holder, Intent, Mutation, Observer, Outcome,
-    Overlay, Record, Window, apply, apply_observed, dealing, is_sealed, later_format, proposed_entities,
-    seal, shared_version, unseal,
+    Applied, Commit, Committed, Dealing, Fingerprint, Format, Holder, Intent, Mutation, NEEDS_UPGRADE,
+    NOT_EMPTY, Observer, Outcome, Overlay, Record, Window, apply, apply_observed, dealing, erased_at,
+    is_sealed, later_format, proposed_entities, seal, shared_version, unseal,
 };

@@ -5,6 +5,7 @@ use prost::Message as _;
 use quorate_call::message::Message;
 use quorate_call::{MAX_INLINE_WEIGHT, Method, Part, next_field};
 use quorate_entity::pb::{self, run_aggregation_query_request as aggregation, run_query_request as query};
+use quorate_entity::weight::Weighed;
 use quorate_gql::Statement;
 use quorate_json::Form;
 use quorate_protocol::Tenant;

@@ -85,31 +85,38 @@ impl Call<'_> {
             paid.map_err(|why| self.refusal(why))?;
         }
         let is_atomic = transactional || self.handle.is_some();
+        self.check_erasures(&mutations, is_atomic)?;
         let has_read_beyond = mutations.first().is_some_and(|first| self.has_read_beyond(first.group));
         let sorting = move || {
             results.take_keys(&mut mutations);
             (sort(mutations, is_atomic, has_read_beyond), results)
         };
         let (destination, mut results) = self.in_proportion(size, sorting).await;
-        match (destination, self.handle) {
-            (Destination::Spanning(plan), _) => {
-                results.add_all(Box::pin(self.commit_across(id, plan, size)).await?)
+        let sending = async {
+            match (destination, self.handle) {
+                (Destination::Spanning(plan), _) => {
+                    results.add_all(Box::pin(self.commit_across(id, plan, size)).await?)
+                }
+                (Destination::Several(groups), _) => self.commit_groups(groups, &mut results).await?,
+                (Destination::One(_, mutations), Some(handle))
+                    if handle.read_only && mutations.is_empty() =>
+                {
+                    self.end_read_only(handle)?
+                }
+                (Destination::One(group, mutations), Some(handle)) => {
+                    results.add_all(match self.caller.errand() {
+                        Some(errand) => self.commit_on_errand(errand, handle, group, mutations, size).await?,
+                        None => self.commit_transaction(handle, group, mutations, size).await?,
+                    })
+                }
+                (Destination::One(Some(group), mutations), None) => {
+                    results.add_all(self.commit_blind(id, group, mutations).await?)
+                }
+                (Destination::One(None, _), None) => {}
             }
-            (Destination::Several(groups), _) => self.commit_groups(groups, &mut results).await?,
-            (Destination::One(_, mutations), Some(handle)) if handle.read_only && mutations.is_empty() => {
-                self.end_read_only(handle)?
-            }
-            (Destination::One(group, mutations), Some(handle)) => {
-                results.add_all(match self.caller.errand() {
-                    Some(errand) => self.commit_on_errand(errand, handle, group, mutations, size).await?,
-                    None => self.commit_transaction(handle, group, mutations, size).await?,
-                })
-            }
-            (Destination::One(Some(group), mutations), None) => {
-                results.add_all(self.commit_blind(id, group, mutations).await?)
-            }
-            (Destination::One(None, _), None) => {}
-        }
+            Ok(())
+        };
+        sending.await.map_err(|why| results.explain(why))?;
         self.report_version(results.version());
         let now = self.node.stamp();
         let reply = self.in_proportion(size, move || results.into_message(transactional, now)).await;

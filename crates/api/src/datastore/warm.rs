@@ -10,6 +10,7 @@ use quorate_call::prepare::{Action, Sender, prepare};
 use quorate_call::wire::Stamps;
 use quorate_call::{Order, project_of};
 use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
+use quorate_entity::weight::Weighed;
 use quorate_entity::{Period, tenant_of};
 use quorate_protocol::{ReadStamp, Tenant};
 use quorate_txn::Step;

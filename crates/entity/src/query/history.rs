@@ -25,7 +25,7 @@ pub enum History {
 impl History {
     pub fn named(kind: &str) -> Option<History> {
         match kind {
-            "__entity_group__" => Some(History::Version),
+            layout::GROUP_KIND => Some(History::Version),
             "__deleted__" => Some(History::Deletions),
             _ => None,
         }

@@ -139,6 +139,8 @@ impl Listing {
             // A client shows only the last batch's figures.
             Some(_) => (Reply::MAX_BYTES, FULL_BATCH),
             None if self.may_lose_its_rest || is_export => (Reply::MAX_BYTES, Reply::MAX_BYTES),
+            // Each batch of a group's history costs as much as all of it.
+            None if self.query.history().is_some() => (Reply::MAX_BYTES, FULL_BATCH),
             None => (MAX_RETURNED, FULL_BATCH),
         };
         let most =

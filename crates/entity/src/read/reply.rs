@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::Read;
 use crate::error::require;
 use crate::query::{CursorNote, Overlap};
-use crate::write::KEPT_DELETIONS;
+use crate::write::{KEPT_DAYS, MAX_DELETIONS};
 use crate::{Index, IndexRequest, Invalid, ReadSet, codec};
 
 /// The answer to a [`Read`].
@@ -88,9 +88,9 @@ impl Reply {
     pub fn check_end(&self) -> Result<(), Invalid> {
         if self.is_too_far_behind {
             return Err(Invalid::OutOfRange(format!(
-                "the group cannot tell what has been deleted since that version. It is too far behind, since only the last \
-                 {KEPT_DELETIONS} deletions are kept, or it is not one of this group's, or an operator may have taken \
-                 writes back since. Read all the entities again"
+                "the group cannot tell what has been deleted since that version. The group has been erased since, or the version \
+                 is over {KEPT_DAYS} days or {MAX_DELETIONS} deletions old, or it is not one of this group's, or an operator \
+                 may have taken writes back since. Read all the entities again"
             )));
         }
         require!(

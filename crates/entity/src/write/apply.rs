@@ -187,7 +187,8 @@ impl<R: Rows> Group<'_, R> {
             self.head.shared = Some(self.head.last_shared_commit());
         }
         if (phase.is_some() || self.head.unfinished.is_some())
-            && let ControlFlow::Break(outcome) = self.in_phases(txn, begun, proposal.as_ref(), phase)?
+            && let ControlFlow::Break(outcome) =
+                self.in_phases((txn, format), begun, proposal.as_ref(), phase)?
         {
             return Ok(outcome);
         }
@@ -239,7 +240,18 @@ impl<R: Rows> Group<'_, R> {
             committed.push(&draft.add(&self.rows, &self.head, change, &mut self.budget)?);
         }
         draft.check_outbox(&self.head).map_err(Interrupt::Refused)?;
+        draft.check_erasure(&self.rows)?;
         Ok((draft, committed))
+    }
+
+    /// Drops the keys that the group remembers of its former entities.
+    fn erase(&mut self) -> Step<(), R> {
+        let pages = deletions::pages_after_erasure(&self.rows, &self.head, &mut self.budget)?;
+        pages.values().for_each(|page| self.digest(page.as_deref()));
+        self.rows.changes.extend(pages);
+        let last_change = self.head.recent.last_slot();
+        self.head.recent.forget_all(&mut self.rows.changes, last_change);
+        Ok(self.window.follow(&self.head.recent, self.slot, &[])?)
     }
 
     /// The transaction has committed, so nothing in here may refuse it.
@@ -272,6 +284,9 @@ impl<R: Rows> Group<'_, R> {
             self.head.recent.record(&mut self.rows.changes, self.slot, now, &rows);
             self.window.follow(&self.head.recent, self.slot, &rows)?;
             self.head.written = self.slot;
+        }
+        if draft.erases {
+            self.erase()?;
         }
         for (row, revision) in draft.revisions {
             if let (Some(None), Some(entity)) = (&revision.before, &revision.after) {

@@ -15,8 +15,9 @@ use crate::head::Head;
 use crate::indexed::levels_of_values;
 use crate::message::Entity;
 use crate::queue::{Backlog, Letter};
+use crate::rows::continue_if;
 use crate::stored::{self, Stored};
-use crate::{Corrupt, Rows, layout, limits};
+use crate::{Corrupt, Rows, layout, limits, weight};
 
 /// A commit may delete many large entities, so only this much of what they held is kept in memory.
 const MAX_KEPT_BYTES: usize = 1 << 20;
@@ -43,6 +44,8 @@ pub struct Draft<'a> {
     pub revisions: BTreeMap<&'a [u8], Revision>,
     /// The [letters](crate::queue) that it sends, in order.
     pub letters: Vec<Bytes>,
+    /// It has the group forget which entities it has had.
+    pub erases: bool,
 }
 
 impl<'a> Draft<'a> {
@@ -55,6 +58,7 @@ impl<'a> Draft<'a> {
             kept_bytes: 0,
             deletions: None,
             letters: Vec::new(),
+            erases: false,
             revisions: BTreeMap::new(),
         }
     }
@@ -75,6 +79,10 @@ impl<'a> Draft<'a> {
         if layout::is_letter(&change.row) && self.format != Format::Four {
             Letter::open(&change.entity).map_err(|_| Interrupt::Refused(Refusal::Garbled))?;
             self.letters.push(Bytes::copy_from_slice(&change.entity));
+            return Ok(Effect::default());
+        }
+        if layout::is_erasure(&change.row) && self.format >= Format::Six {
+            self.erases = true;
             return Ok(Effect::default());
         }
         let refuse = |why: fn(Subject) -> Refusal| Err(Interrupt::Refused(why(Subject::of(&change.entity))));
@@ -115,6 +123,20 @@ impl<'a> Draft<'a> {
         effect.ages = after.as_ref().map(|_| (age(created), 0));
         self.revise(&change.row, row, after);
         Ok(effect)
+    }
+
+    /// Fails if it would erase a group that still has an entity afterwards.
+    pub fn check_erasure<R: Rows>(&self, rows: &R) -> Result<(), Interrupt<R::Error>> {
+        if !self.erases {
+            return Ok(());
+        }
+        let mut has_entity = self.revisions.values().any(|it| it.after.is_some());
+        rows.scan(&[layout::ENTITY][..]..&[layout::ENTITY + 1][..], false, &mut |row, _| {
+            has_entity |= !self.revisions.contains_key(row);
+            continue_if(!has_entity)
+        })
+        .map_err(Interrupt::Failed)?;
+        if has_entity { Err(Interrupt::Refused(Refusal::NotEmpty)) } else { Ok(()) }
     }
 
     /// Fails unless the group's outbox has room for the letters.
@@ -199,6 +221,10 @@ impl<'a> Draft<'a> {
             effect.transformed.push(transform.apply(&mut editor, self.now)?);
         }
         let edited = editor.encode(given.key.ok_or(stored::DAMAGED)?, size + 64);
+        let made_of = [&change.entity[..], current.map_or(&[], |current| current.entity)];
+        if self.format >= Format::Six && weight::has_outgrown_a_mutation(&edited, made_of) {
+            return Err(Interrupt::Refused(Refusal::TooHeavy(Subject::of(&edited))));
+        }
         match limits::check(&edited, self.format).map_err(stored::damaged)? {
             Ok(()) => Ok(edited),
             Err(excess) => Err(Interrupt::Refused(Refusal::Excess(Subject::of(&edited), excess))),

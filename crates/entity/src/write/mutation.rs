@@ -251,7 +251,15 @@ impl Mutation {
             // Should the id be taken after all, that must not overwrite somebody's entity.
             verb = Verb::Insert;
         }
+        let is_erasure = verb == Verb::Delete
+            && matches!(key.path[..], [_, last] if last.kind == layout::GROUP_KIND.as_bytes() && matches!(last.id, Some(Id::Number(1))));
+        let order = is_erasure.then(|| key.path.pop()).flatten();
         scope.check_unreserved(&mut key, true)?;
+        key.path.extend(order);
+        require!(
+            !is_erasure || precondition.is_none(),
+            "an erasure cannot have a base version or an update time"
+        );
         let mut normal = Vec::with_capacity(subject.len() + 64);
         key.put(&mut normal, field::KEY);
         value::normalize_properties(scope, &entity, Nesting::OUTERMOST.inner()?, &mut normal)?;
@@ -293,6 +301,11 @@ impl Mutation {
     /// Whether it puts a letter in its group's outbox.
     pub fn sends(&self) -> bool {
         layout::is_letter(&self.change.row)
+    }
+
+    /// Whether it orders the erasure of its group.
+    pub fn erases(&self) -> bool {
+        layout::is_erasure(&self.change.row)
     }
 
     /// The same mutation for another group, which is one that no key leads to.

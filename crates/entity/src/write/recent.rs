@@ -51,6 +51,11 @@ struct Generation {
 }
 
 impl RecentChanges {
+    /// The record of a group of which anything may have changed up to this slot.
+    pub(crate) fn forgetting_up_to(floor: Slot) -> RecentChanges {
+        RecentChanges { floor, ..RecentChanges::default() }
+    }
+
     /// Notes that a transaction in `slot`, stamped `now`, has written or deleted these entities.
     pub(super) fn record(&mut self, changes: &mut Changes, slot: Slot, now: u64, rows: &[&[u8]]) {
         if rows.len() > KEPT_CHANGES {
@@ -144,7 +149,7 @@ impl RecentChanges {
         changes.extend(pages.map(|number| (layout::recent_row(number), None)));
     }
 
-    fn forget_all(&mut self, changes: &mut Changes, up_to: Slot) {
+    pub(super) fn forget_all(&mut self, changes: &mut Changes, up_to: Slot) {
         self.forget_older_generation(changes);
         self.forget_older_generation(changes);
         self.inline = PackedList::default();

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::budget::{MAX_EDITED_BYTES, MAX_EDITED_LEVELS, MAX_LOADED_BYTES};
-use super::deletions::KEPT_DELETIONS;
+use super::deletions::{CHECKED_DELETIONS, KEPT_DAYS};
 use super::{Format, KEPT_CHANGES, Outcome};
 use crate::limits::Excess;
 use crate::message::{Key, field, wire};
@@ -26,6 +26,11 @@ impl Subject {
         Key::parse(&self.0).map(|key| key.describe()).unwrap_or_default()
     }
 }
+
+/// How the refusal of an erasure begins, if the cluster does not write [`Format::Six`] yet.
+pub const NEEDS_UPGRADE: &str = "a group can be erased only after `quorate cluster upgrade`";
+/// How it begins if its group is not empty.
+pub const NOT_EMPTY: &str = "the group cannot be erased while it has entities";
 
 /// The reason for which a transaction has had no effect. Replicas store and digest it, so variants are only ever added.
 ///
@@ -67,6 +72,10 @@ pub enum Refusal {
     TooManyLetters,
     /// Its group's outbox has no room for its messages at present.
     OutboxFull,
+    /// It would erase a group that has an entity.
+    NotEmpty,
+    /// Its masks and transforms would give an entity a property that no mutation could carry.
+    TooHeavy(Subject),
 }
 
 impl Refusal {
@@ -113,9 +122,21 @@ impl Refusal {
             Refusal::AlreadyExists(key) => Outcome::AlreadyExists { key: key.describe() },
             Refusal::NotFound(key) => Outcome::NotFound { key: key.describe() },
             Refusal::Conflict(key) => Outcome::Conflict { key: key.describe() },
+            Refusal::TooHeavy(key) => invalid(format!(
+                "after its masks and transforms, a property of {} would be more than one mutation can carry, which is about \
+                 400,000 values or 30,000 embedded entities or keys. Nothing was written. Spread it over several properties.",
+                key.describe()
+            )),
+            Refusal::NotEmpty => invalid(format!("{NOT_EMPTY}. Nothing was written. Delete them all first.")),
+            Refusal::BaseTooOld(key) if format != Format::Four => invalid(format!(
+                "{} is missing, and its base version is too old to be checked: the group has been erased since, or the \
+                 version is over {KEPT_DAYS} days or {CHECKED_DELETIONS} deletions old. Nothing was written. Read the entity \
+                 again for a newer version.",
+                key.describe()
+            )),
             Refusal::BaseTooOld(key) => invalid(format!(
                 "{} is missing, and its base version is too old to be checked, because the group has since reached \
-                 the limit of {KEPT_DELETIONS} deletions. Nothing was written. Read the entity again for a newer version.",
+                 the limit of {CHECKED_DELETIONS} deletions. Nothing was written. Read the entity again for a newer version.",
                 key.describe()
             )),
             Refusal::TooMuchToReplace => invalid(format!(

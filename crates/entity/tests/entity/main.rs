@@ -10,6 +10,7 @@ mod collisions;
 mod cost;
 mod differential;
 mod encodings;
+mod erasure;
 mod floors;
 mod generate;
 mod histories;

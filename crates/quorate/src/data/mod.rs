@@ -1,12 +1,13 @@
 //! `quorate get`, `put`, `delete` and `query`.
 
 pub mod diverged;
+pub mod erase;
 pub mod export;
 pub mod groups;
 mod heavy;
 pub mod import;
 pub mod log;
-mod notation;
+pub mod notation;
 pub mod progress;
 pub mod restore;
 mod tree;
@@ -60,7 +61,7 @@ pub struct Delete {
     /// Such as User/ada/Message/42
     #[arg(required = true, value_name = "KEY")]
     keys: Vec<String>,
-    /// Delete all their descendants too. This takes many commits: if it is interrupted, run it again
+    /// Delete all their descendants too, and erase the group of each key that is a root. This takes many commits: if it is interrupted, run it again
     #[arg(long, short)]
     recursive: bool,
     #[command(flatten)]

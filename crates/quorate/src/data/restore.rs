@@ -21,6 +21,7 @@ use super::writer::{Writer, Written};
 use super::{Common, tree};
 use crate::client::Client;
 use crate::operator::backup::{self, Key};
+use crate::operator::erasures::root_of;
 use crate::output::{remark, say};
 
 /// Put one group back as it was at an earlier time, from a backup
@@ -191,6 +192,11 @@ fn read_past(args: &Args, root: &pb::Key) -> Result<(Entities, String, String)> 
         backup::wait(target, Duration::MAX)?;
     }
     let restored = read_group(&backup, group, args.time)?;
+    // A bad file of a later time must not keep the group from being restored.
+    let latest = args.time.and_then(|_| read_group(&backup, group, None).ok()?);
+    if let Some(erased) = latest.map(|it| it.erased).filter(|&erased| Some(erased) > args.time) {
+        remark!("{} was erased at {}. A restore brings it back.", show_key(root), show_time(erased));
+    }
     let partners = args.time.map(|time| name_partners(&backup, group, time)).unwrap_or_default();
     let time = args.time.unwrap_or(covered.max(restored.as_ref().map_or(0, |it| it.version)));
     let entities = restored
@@ -213,11 +219,7 @@ fn read_group(backup: &Backup, group: GroupId, time: Option<u64>) -> Result<Opti
 /// Only a group's entities have its key, so each name takes reading a whole group.
 fn name_partners(backup: &Backup, group: GroupId, time: u64) -> String {
     let name = |&partner: &GroupId| {
-        let root = || {
-            let (_, row) = read_group(backup, partner, None).ok()??.entities.pop()?;
-            let key = pb::EntityResult::decode(row).ok()?.entity?.key?;
-            Some(show_key(&pb::Key { path: key.path.get(..1)?.into(), ..key }))
-        };
+        let root = || Some(show_key(&root_of(&read_group(backup, partner, None).ok()??)?));
         root().unwrap_or_else(|| format!("group {partner}"))
     };
     match partners_since(backup, group, time) {

@@ -11,12 +11,12 @@ use quorate_entity::pb::read_options::ConsistencyType;
 use serde_json::json;
 use tempfile::SpooledTempFile;
 
-use super::Common;
 use super::notation::{filter, show_key};
 use super::progress::{Progress, count};
 use super::writer::Writer;
+use super::{Common, erase};
 use crate::client::{Client, is_aborted};
-use crate::output::say;
+use crate::output::{remark, say};
 
 const MAX_LIST_IN_MEMORY: usize = 32 << 20;
 /// So much of a group is held back until it is whole, so that it can be read again.
@@ -124,30 +124,39 @@ fn list_keys(
     Ok((list, lengths))
 }
 
-/// Deletes what each key had at and under it when its turn came.
+/// Deletes what a key has at and under it, and returns how many entities that were.
+pub(super) fn delete_tree(client: &Client, project: &str, key: &pb::Key) -> Result<u64> {
+    let mut progress = Progress::new();
+    let (mut list, lengths) = list_keys(client, key, &mut progress)
+        .with_context(|| format!("nothing of {} was deleted", show_key(key)))?;
+    let deleting = Writer::run(client, project, |writer| {
+        lengths.into_iter().try_for_each(|length| {
+            progress.show("deleted", writer.written(), None);
+            let mut batch = vec![0; length];
+            list.read_exact(&mut batch)?;
+            let results = pb::QueryResultBatch::decode(&batch[..])?.entity_results.into_iter();
+            results.filter_map(|it| it.entity?.key).try_for_each(|key| writer.add(Operation::Delete(key)))
+        })
+    });
+    Ok(deleting
+        .with_context(|| format!("{} may be deleted in part, so run this again", show_key(key)))?
+        .entities)
+}
+
+/// Deletes what each key had at and under it when its turn came, and erases the group of each that is a root.
 pub(super) fn delete(keys: &[pb::Key], common: &Common) -> Result<()> {
     keys.iter().try_for_each(check_complete)?;
     let client = common.target.connect()?;
     for key in keys {
-        let mut progress = Progress::new();
-        let (mut list, lengths) = list_keys(&client, key, &mut progress)
-            .with_context(|| format!("nothing of {} was deleted", show_key(key)))?;
-        let deleting = Writer::run(&client, &common.project, |writer| {
-            lengths.into_iter().try_for_each(|length| {
-                progress.show("deleted", writer.written(), None);
-                let mut batch = vec![0; length];
-                list.read_exact(&mut batch)?;
-                let results = pb::QueryResultBatch::decode(&batch[..])?.entity_results.into_iter();
-                results.filter_map(|it| it.entity?.key).try_for_each(|key| writer.add(Operation::Delete(key)))
-            })
-        });
-        drop(progress);
-        let key = show_key(key);
-        let deleted =
-            deleting.with_context(|| format!("{key} may be deleted in part, so run this again"))?.entities;
+        let (deleted, name) = (delete_tree(&client, &common.project, key)?, show_key(key));
+        if key.path.len() == 1
+            && let Some(obstacle) = erase::order(&client, &common.project, key)?
+        {
+            remark!("{name} still remembers the keys of its deleted entities, because {obstacle}.");
+        }
         match common.json {
-            true => say!("{}", json!({ "key": key, "deleted": deleted }))?,
-            false => say!("deleted {} at and under {key}", count(deleted))?,
+            true => say!("{}", json!({ "key": name, "deleted": deleted }))?,
+            false => say!("deleted {} at and under {name}", count(deleted))?,
         }
     }
     Ok(())

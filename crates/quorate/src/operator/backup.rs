@@ -74,6 +74,17 @@ enum Command {
         #[command(flatten)]
         key: Key,
     },
+    /// List the groups that were erased after a time, and that a restore to that time brings back. It reads the whole backup
+    Erasures {
+        /// In RFC 3339, such as 2027-01-08T14:05:00Z
+        #[arg(long, value_name = "T", value_parser = parse_time)]
+        since: u64,
+        /// The backup [default: the one that is running]
+        #[arg(long, value_name = "URL")]
+        from: Option<String>,
+        #[command(flatten)]
+        key: Key,
+    },
     /// Stop the backup, and leave its files. To have the last writes in it, run `wait` first
     Stop,
 }
@@ -131,6 +142,11 @@ impl RestoreFrom {
             }
             let time = self.time.map_or(format!("{} or a little later", show_time(tally.end())), show_time);
             remark!("Restoring {} of {url} as of {time}, into a new cluster.", megabytes(bytes));
+            if self.time.is_some() {
+                remark!(
+                    "Groups that were erased later come back. `quorate backup erasures --from {url} --since {time}` names them."
+                );
+            }
             let origin = Origin { label: backup.label().clone(), point };
             anyhow::Ok(Seed {
                 location,
@@ -143,7 +159,7 @@ impl RestoreFrom {
     }
 }
 
-fn threads() -> usize {
+pub fn threads() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
@@ -197,6 +213,11 @@ pub fn wait(target: &Target, most: Duration) -> Result<bool> {
     Ok(false)
 }
 
+fn named_or_running(url: Option<String>, target: &Target) -> Result<String> {
+    let running = || status(target)?.running.context("no backup is running. Name one with --from URL");
+    url.map_or_else(|| running().map(|it| it.url), Ok)
+}
+
 pub fn run(Args { command, json, target, .. }: Args) -> Result<()> {
     match command {
         Command::Start { to, retention, pace, key } => {
@@ -226,10 +247,9 @@ pub fn run(Args { command, json, target, .. }: Args) -> Result<()> {
             wait(&target, Duration::MAX).context("the backup may lack acknowledged writes")?;
             show(&status(&target)?, json).map(drop)
         }
-        Command::Verify { from, key } => {
-            let running =
-                || status(&target)?.running.context("no backup is running. Name one with --from URL");
-            verify(&key, &from.map_or_else(|| running().map(|it| it.url), Ok)?, json)
+        Command::Verify { from, key } => verify(&key, &named_or_running(from, &target)?, json),
+        Command::Erasures { since, from, key } => {
+            super::erasures::list(&key.open(&named_or_running(from, &target)?)?, since, json)
         }
         Command::Stop => match target.connect()?.post::<Option<String>>("/admin/backup/stop", &())? {
             stopped if json => say!("{}", json!({ "stopped": stopped })),

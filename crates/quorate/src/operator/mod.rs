@@ -1,6 +1,7 @@
 //! The operator's commands for looking at data: `status`, `vouch`, `verify` and `index`.
 
 pub mod backup;
+pub mod erasures;
 pub mod index;
 pub mod prepare_move;
 pub mod restore_store;

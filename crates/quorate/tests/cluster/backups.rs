@@ -1,6 +1,7 @@
 //! `quorate backup`, `quorate restore` and `--restore-from`, to a folder and to SeaweedFS's S3 server.
 
 mod dates;
+mod erasures;
 mod faults;
 mod moves;
 mod outages;

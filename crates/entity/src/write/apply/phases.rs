@@ -21,7 +21,7 @@ impl<R: Rows> Group<'_, R> {
     #[inline(never)]
     pub(super) fn in_phases(
         &mut self,
-        txn: &Txn,
+        (txn, format): (&Txn, Format),
         begun: u64,
         proposal: Option<&Proposal>,
         phase: Option<Box<Phase>>,
@@ -31,7 +31,7 @@ impl<R: Rows> Group<'_, R> {
         }
         let outcome = match (phase.map(|phase| *phase), proposal) {
             (Some(Phase::Lock { holder, others }), Some(proposal)) if txn.id == holder.lock_id() => {
-                Some(self.lock_once(txn, holder, others, proposal)?)
+                Some(self.lock_once((txn, format), holder, others, proposal)?)
             }
             (Some(Phase::Decide(committed)), None) => self.conclude(txn.id, begun, Some(committed))?,
             (Some(Phase::Resolve { holder, version }), None) => Some(self.resolve(holder, version)?),
@@ -100,7 +100,7 @@ impl<R: Rows> Group<'_, R> {
 
     fn lock_once(
         &mut self,
-        txn: &Txn,
+        (txn, format): (&Txn, Format),
         holder: Holder,
         others: Option<Vec<GroupId>>,
         proposal: &Proposal,
@@ -125,8 +125,8 @@ impl<R: Rows> Group<'_, R> {
             return Ok(Outcome::Blocked(behind).encode());
         }
         self.head.dedup.expire(&mut self.rows, holder.begun).map_err(Interrupt::Failed)?;
-        let outcome = match self.work_out(proposal, Format::Five) {
-            Err(Interrupt::Refused(refusal)) => refusal.encode(Format::Five),
+        let outcome = match self.work_out(proposal, format) {
+            Err(Interrupt::Refused(refusal)) => refusal.encode(format),
             worked_out => {
                 let (draft, committed) = worked_out?;
                 let (version, writes, rows) =

@@ -373,13 +373,3 @@ async fn an_entity_that_has_outgrown_a_mutation_comes_back() {
     };
     assert_eq!(comes_back(grow).await, [true; 2]);
 }
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 5285:")]
-async fn known_issue_5285_a_property_that_has_outgrown_a_mutation_comes_back() {
-    let grow = |day, points| {
-        let days = crate::build::embedded(&[(&format!("day{day}"), crate::build::array(points))]);
-        write_chart("days", days, format!("days.day{day}"))
-    };
-    assert_eq!(comes_back(grow).await, [true; 2], "known issue 5285: the entity is left out");
-}
