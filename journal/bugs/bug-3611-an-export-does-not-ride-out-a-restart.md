@@ -20,3 +20,4 @@ The test is `the_export_of_a_project_to_a_file_begins_again_if_a_single_node_has
 
 **What remains.** Lines that a pipe has got cannot be taken back. A larger or resumed file could be, but that would destroy hours of work, with which `--resume --group-by-group` can go on. Only history that outlasts a restart (3068) would mend those. A temporary file without a limit would fail exports that work today.
 The command says so, and can be run again. The test is `known_issue_3611_the_export_of_a_project_that_is_written_rides_out_the_restart_of_a_single_node`.
+That test first had a pipe which had got nothing. Its export began to succeed with the fix of bug 4600, by beginning again as intended, so the test now has lines written before the restart.

@@ -229,8 +229,14 @@ async fn an_export_puts_a_group_back_as_the_manual_says_also_after_interruptions
 
 /// Runs a command, and `meanwhile` before its second query. Then the node restarts. Returns whether the command has succeeded.
 fn rides_out_a_restart(desk: &Desk, line: &str, meanwhile: &str) -> (bool, Running) {
+    rides_out_a_restart_after(desk, "true", line, meanwhile)
+}
+
+/// The same, where `preparation` adds to the data.
+fn rides_out_a_restart_after(desk: &Desk, preparation: &str, line: &str, meanwhile: &str) -> (bool, Running) {
     let (original, url) = (desk.serve(""), desk.url());
     desk.fill(5000);
+    desk.run(preparation);
     desk.run(&format!("quorate backup start --to {url} && quorate backup wait"));
     drop(original);
     // Like an old group, a restored one has no log from which its earlier states could be made again.
@@ -277,12 +283,26 @@ fn the_export_of_a_project_to_a_file_begins_again_if_a_single_node_has_lost_its_
     assert!(has_succeeded && desk.run("cat out") == desk.mail());
 }
 
+/// Bug 3611.
+#[test]
+fn the_export_of_a_project_to_a_pipe_begins_again_if_that_has_got_nothing() {
+    let desk = Desk::new();
+    let (has_succeeded, _server) =
+        rides_out_a_restart(&desk, "quorate export --project mail > out", WRITE_AT_BOTH_ENDS);
+    assert!(has_succeeded && desk.run("cat out") == desk.mail());
+}
+
+/// Bob's group comes first. It is too large for a page, so the first query reads it, and its lines are written before Ada's are read.
 #[test]
 #[should_panic(expected = "known issue 3611:")]
 fn known_issue_3611_the_export_of_a_project_that_is_written_rides_out_the_restart_of_a_single_node() {
-    let export = "quorate export --project mail";
+    let (desk, export) = (Desk::new(), "quorate export --project mail");
+    let text = json!({ "text": { "stringValue": "x".repeat(600_000), "excludeFromIndexes": true } });
+    let notes =
+        [1, 2].map(|n| json!({ "key": key(&json!({}), &format!("User/bob/Note/{n}")), "properties": text }));
+    std::fs::write(desk.path().join("notes"), lines(notes)).unwrap();
     assert!(
-        rides_out_a_restart(&Desk::new(), export, WRITE_AT_BOTH_ENDS).0,
+        rides_out_a_restart_after(&desk, "quorate import --project mail notes", export, WRITE_AT_BOTH_ENDS).0,
         "known issue 3611: the export fails"
     );
 }
