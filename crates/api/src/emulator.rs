@@ -27,7 +27,7 @@ use rustix::process::{Signal, getpid, kill_process};
 use tokio::sync::Mutex;
 use tonic::Status;
 
-use crate::admin::Refusal;
+use crate::admin::asking::Refusal;
 use crate::datastore::Datastore;
 
 const COMMITS_AT_ONCE: usize = 4;

@@ -5,7 +5,7 @@
 
 use tonic::{Code, Status};
 
-use super::Library;
+use super::library::Library;
 
 /// The advice for a commit whose outcome is not known.
 pub const MAY_STILL_COMMIT: &str =

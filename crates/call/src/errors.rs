@@ -10,10 +10,10 @@ use quorate_route::Error;
 use quorate_txn::BadHandle;
 use tonic::{Code, Status};
 
-use super::Library;
 pub use super::effect::MAY_STILL_COMMIT;
 use super::effect::left_in_doubt;
-use super::prepare::named_transaction;
+use super::library::Library;
+use super::options::named_transaction;
 
 /// Why a request fails whose mutations, reads or results have failed their checksums.
 pub const BAD_MEMORY: &str = "a part of this call has changed in the node's memory, which may be faulty";

@@ -12,7 +12,7 @@ use quorate_entity::Habits;
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
 
-use super::Method;
+use super::request::Method;
 use crate::fields::Fields;
 
 const USER_AGENT: &str = "user-agent";

@@ -9,8 +9,7 @@ use prost::Message;
 use quorate_entity::global::GlobalQuery;
 use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
 use quorate_entity::pb::run_aggregation_query_request;
-use quorate_entity::weight::Weighed;
-use quorate_entity::weight::{MAX_DECODED_BYTES, SURELY_LIGHT_BYTES};
+use quorate_entity::weight::{MAX_DECODED_BYTES, SURELY_LIGHT_BYTES, Weighed};
 use quorate_entity::{Habits, Invalid, Mutation, ParseError, Read, Scope, pb};
 use quorate_protocol::{GroupId, TxnId};
 use quorate_txn::{Handle, spanning};
@@ -18,16 +17,16 @@ use smallvec::SmallVec;
 use tonic::Status;
 
 use super::envelope::{Part, next_field};
+use super::errors::invalid;
+use super::options::named_transaction;
+use super::order::Naming;
 use super::request::{Method, Request};
 use super::results::Results;
 use super::scan::Scan;
 use super::writes::{Writes, check_mode, check_reply_size, groups_beyond};
-use super::{Naming, errors, ids, invalid};
+use super::{errors, ids};
 use crate::token::{Access, Grant, unguessable};
 
-/// The number of `read_options` in all three reads, and that of `transaction` in those options.
-const READ_OPTIONS_FIELD: u32 = 1;
-const TRANSACTION_FIELD: u32 = 2;
 /// The number of a field of our own between a client's port and a node, which ties the replies of one read together. In a lookup and
 /// its reply it holds the states that have been shown, and in a query a [`Rest`](quorate_entity::Rest).
 pub const NOTE_FIELD: u32 = 2000;
@@ -113,21 +112,6 @@ pub fn prepare(method: Method, bytes: &Bytes, sender: Sender) -> Result<Prepared
 pub fn contents_of(mut message: &[u8], number: u32) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || next_field(&mut message))
         .filter_map(move |(found, content)| content.filter(|_| found == number))
-}
-
-/// The transaction that a read's options name. It must be found in the bytes, because Node's client sends
-/// `new_transaction` after it, and decoding would keep only the last of the two.
-pub fn named_transaction(mut request: &[u8]) -> Option<&[u8]> {
-    let mut named = None;
-    while !request.is_empty() {
-        let (READ_OPTIONS_FIELD, Some(mut options)) = next_field(&mut request)? else { continue };
-        while !options.is_empty() {
-            if let (TRANSACTION_FIELD, Some(id @ [_, ..])) = next_field(&mut options)? {
-                named = Some(id);
-            }
-        }
-    }
-    named
 }
 
 fn prepare_encoded(

@@ -13,22 +13,23 @@ use tonic::Status;
 
 pub use super::effect::{Effect, Failure, unexamined};
 use super::effect::{cause_of, left_in_doubt, no_answer};
-use super::envelope::{self, Envelope};
+use super::envelope::{self, Envelope, MAX_INLINE_WEIGHT};
+use super::errors;
 pub use super::errors::{may_be_an_echo, of_a_read, turns_out_committed, unlisted};
 pub use super::in_progress::CommitsInProgress;
+use super::library::Library;
 pub use super::message::splice;
 use super::options::is_read_only;
-use super::order::Place;
+use super::order::{Naming, Place, Sight};
 pub use super::ordering::HighestVersion;
 pub use super::parts::commit_parts;
 use super::prepare::{Action, Bulk, Sender, prepare, set_apart};
-use super::request::MUTATIONS_FIELD;
+use super::request::{MUTATIONS_FIELD, Method};
 use super::results::Results;
 pub use super::retry::Previous;
 pub use super::watch::interrupted;
 use super::writes::Writes;
 pub use super::writes::groups_to_pay_for;
-use super::{Library, MAX_INLINE_WEIGHT, Method, Naming, Sight, errors};
 use crate::message::Message;
 
 /// The number of `mutation_results` in the reply to a commit.
@@ -52,7 +53,7 @@ pub struct Examined {
     pub intent: Intent,
     /// It is a query without an ancestor.
     pub is_global: bool,
-    /// As in [`Order::sight`](super::Order::sight).
+    /// As in [`Order::sight`](super::order::Order::sight).
     pub sight: Option<Sight>,
 }
 

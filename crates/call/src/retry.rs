@@ -12,7 +12,8 @@ use quorate_txn::Handle;
 use tonic::{Code, Status};
 
 use crate::effect::cause_of;
-use crate::{Library, errors};
+use crate::errors;
+use crate::library::Library;
 
 /// The logs keep an outcome for a little longer than this, from its transaction's beginning.
 const MAX_AGE: Duration = Duration::from_secs(25 * 60);

@@ -16,7 +16,7 @@ use quorate_protocol::{Instant, NodeId, Partition, ReadStamp, RegionId};
 use serde::{Deserialize, Deserializer, Serialize};
 use tonic::Status;
 
-use crate::{Answer, Order};
+use crate::order::{Answer, Order};
 
 /// The first bytes of a connection. Neither HTTP nor TLS begins so, and so no web page can send them.
 pub const OPENING: [u8; 2] = [0xf1, b'Q'];

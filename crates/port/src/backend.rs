@@ -13,7 +13,7 @@ use quorate_protocol::Tenant;
 use quorate_turn::admission::Admission;
 use tonic::Status;
 
-use super::Delivery;
+use super::delivery::Delivery;
 use crate::caller::Caller;
 use crate::guard::{Guard, Keeper};
 

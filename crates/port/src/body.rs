@@ -14,8 +14,8 @@ use quorate_turn::admission::count_refusal;
 use tokio::time::timeout;
 use tonic::Status;
 
-use super::Backend;
 use super::arrivals::Arrivals;
+use super::backend::Backend;
 use super::connections::{Charge, Full};
 use super::time_limit::TimeLimit;
 

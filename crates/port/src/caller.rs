@@ -11,7 +11,7 @@ use quorate_protocol::RegionId;
 use quorate_route::{WRITE_LIFE, WriteLife};
 use quorate_turn::attention::{Awake, caught_up};
 
-use crate::Arrivals;
+use crate::arrivals::Arrivals;
 
 /// What a node knows of the sender of a call.
 #[derive(Clone)]

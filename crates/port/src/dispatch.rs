@@ -27,13 +27,14 @@ use tokio::sync::Semaphore;
 use tonic::{Code, Status};
 
 use super::arrivals::Arrivals;
+use super::backend::{Backend, Call};
 use super::body::Source;
 use super::connections::{Charge, Connection};
 use super::credit::Credit;
-use super::delivery::Receipts;
+use super::delivery::{Delivery, Receipts};
 use super::inflate::Compression;
 use super::time_limit::{Greeting, TimeLimit};
-use super::{Backend, Call, Delivery, body, grpc, health, http2, rest, translate};
+use super::{body, grpc, health, http2, rest, translate};
 use crate::backend::PassOf;
 use crate::caller::Caller;
 use crate::guard::{Guard, Pass};

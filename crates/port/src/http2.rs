@@ -26,14 +26,16 @@ use tokio::task::yield_now;
 use tokio::time::timeout;
 use tonic::Status;
 
+use super::backend::Backend;
 use super::backpressure::{Backpressure, Ration};
 use super::body::Source;
 use super::connections::RESERVED_STREAMS;
 use super::delivery::{Receipt, Receipts};
 use super::dispatch::{Dispatcher, method_of};
 use super::frames::PREFACE_BYTES;
+use super::limits::{HANDSHAKE, MAX_HEADER_BYTES};
 use super::tasks::Tasks;
-use super::{Backend, HANDSHAKE, MAX_HEADER_BYTES, body, grpc, watch};
+use super::{body, grpc, watch};
 
 /// That on streams is never the limit that binds: a connection's memory is, and that refusal tells the client why.
 pub const LIMITS: Limits =

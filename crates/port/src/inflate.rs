@@ -9,9 +9,10 @@ use quorate_call::message::HEADER;
 use quorate_protocol::Tenant;
 use tonic::Status;
 
+use super::backend::Backend;
 use super::connections::Charge;
 use super::time_limit::TimeLimit;
-use super::{Backend, body, grpc};
+use super::{body, grpc};
 
 /// Deflate cannot pack more into a byte.
 const MAX_RATIO: usize = 1032;

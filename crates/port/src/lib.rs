@@ -15,6 +15,7 @@ pub mod guard;
 mod health;
 pub mod http2;
 mod inflate;
+mod limits;
 mod listener;
 pub mod metrics;
 pub mod rest;
@@ -59,18 +60,16 @@ pub use delivery::{Delivery, Original, Receipt, Suspect};
 use dispatch::Dispatcher;
 pub use grpc::is_grpc;
 use http2::Ending;
+use limits::MAX_CONNECTIONS;
+pub use limits::{HANDSHAKE, MAX_HEADER_BYTES};
 pub use listener::Listener;
 pub use rest::{PREFIX as API_PREFIX, PROTOBUF, RpcStatus};
 use turns::HeadStart;
 
-const MAX_CONNECTIONS: u64 = 8192;
 /// The first byte of a TLS handshake.
 pub const TLS_OPENING: u8 = 0x16;
 /// The name by which TLS agrees on HTTP/2.
 pub const ALPN_HTTP2: &[u8] = b"h2";
-pub const MAX_HEADER_BYTES: usize = 16 << 10;
-/// For saying which protocol it speaks.
-pub const HANDSHAKE: Duration = Duration::from_secs(10);
 /// For an HTTP/1.1 request's head. After this long in silence, TCP also checks that a client is still there.
 const SILENCE: Duration = Duration::from_secs(30);
 /// Connections that have been accepted, and that no worker has had time for yet. The rest wait in the kernel.

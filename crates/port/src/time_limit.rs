@@ -14,7 +14,7 @@ use tokio::task::unconstrained;
 use tokio::time::{Sleep, sleep_until};
 use tonic::Status;
 
-use super::Backend;
+use super::backend::Backend;
 
 /// A read has as long as the router tries.
 const READ_TIME: Duration = WRITE_LIFE;

@@ -11,7 +11,7 @@ use quorate_json::Form;
 use quorate_protocol::Tenant;
 use tonic::Status;
 
-use super::Backend;
+use super::backend::Backend;
 
 /// The number of `gql_query` in both requests.
 const GQL_FIELD: u32 = 7;

@@ -13,7 +13,7 @@ use quorate_turn::attention::{Awake, UNNOTICED};
 use quorate_turn::cpu::thread_time;
 use tokio::task::{unconstrained, yield_now};
 
-use super::Backend;
+use super::backend::Backend;
 use super::dispatch::Dispatcher;
 use crate::metrics;
 

@@ -20,13 +20,15 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use tonic::Status;
 
+use super::backend::Backend;
 use super::body::Source;
 use super::connections::Charge;
+use super::delivery::Delivery;
 use super::dispatch::{Dispatcher, as_text, uploader, weight_of};
 use super::inflate::Compression;
 use super::rest::Encoding;
 use super::time_limit::TimeLimit;
-use super::{Backend, Delivery, body, grpc, rest};
+use super::{body, grpc, rest};
 
 const HTTP_SUFFIX: &str = ":watch";
 const LINES_OF_JSON: &str = "application/x-ndjson";

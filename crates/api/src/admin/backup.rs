@@ -7,7 +7,7 @@ use axum::{Extension, Json, Router};
 use http::StatusCode;
 use quorate_node::{BackupOrder, Backups, Node};
 
-use super::Refusal;
+use super::asking::Refusal;
 
 type Shared = Extension<Arc<Backups>>;
 

@@ -9,7 +9,7 @@ use http::StatusCode;
 use quorate_node::{Command, Damage, Error, LostShard, Member, Node, Progress, Upgrade};
 use serde::{Deserialize, Serialize};
 
-use super::Refusal;
+use super::asking::Refusal;
 use crate::auth::{Book, Keeper, Pass};
 
 const ORDER_TIMEOUT: Duration = Duration::from_secs(60);

@@ -12,10 +12,10 @@ use quorate_protocol::{GroupId, Report, Stop};
 use quorate_storage::Reach;
 use serde::{Deserialize, Serialize};
 
-use super::group::Held;
-use super::{
+use super::asking::{
     Answer, QUICK_TIMEOUT, Question, Refusal, ask, bad_request, from_store, name_of, parse_group, region_of,
 };
+use super::group::Held;
 
 /// How long the chosen node waits for the others to confirm an order. It is less than [`QUICK_TIMEOUT`].
 const CONFIRM_WITHIN: Duration = Duration::from_secs(3);

@@ -9,7 +9,9 @@ use quorate_node::Node;
 use quorate_protocol::{Ballot, Disk, Entry, GroupId, RegionSet, Slot};
 use serde::{Deserialize, Serialize};
 
-use super::{Answer, QUICK_TIMEOUT, Question, Refusal, ask, from_store, name_of, parse_group, region_of};
+use super::asking::{
+    Answer, QUICK_TIMEOUT, Question, Refusal, ask, from_store, name_of, parse_group, region_of,
+};
 
 const MAX_SLOTS: usize = 1000;
 

@@ -11,7 +11,7 @@ use quorate_entity::{Catalog, ProjectIndex, Scope};
 use quorate_node::{Error, Node};
 use serde::{Deserialize, Serialize};
 
-use super::{QUICK_TIMEOUT, Refusal, bad_request};
+use super::asking::{QUICK_TIMEOUT, Refusal, bad_request};
 
 /// The composite indexes that have been declared.
 #[derive(Debug, Serialize, Deserialize)]

@@ -13,7 +13,8 @@ use quorate_protocol::{GroupId, NodeId, Slot};
 use quorate_storage::{Reach, Remains};
 use serde::{Deserialize, Serialize};
 
-use super::{Answer, QUICK_TIMEOUT, Question, Refusal, ask, diverged, from_store, name_of, parse_group};
+use super::asking::{Answer, QUICK_TIMEOUT, Question, Refusal, ask, from_store, name_of, parse_group};
+use super::diverged;
 
 /// The time allowed for reading a whole group.
 const READ_TIMEOUT: Duration = Duration::from_secs(100);

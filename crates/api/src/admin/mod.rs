@@ -1,5 +1,6 @@
 //! The operator's endpoints, under `/admin`. Any node answers for the whole cluster, by asking the others.
 
+pub(crate) mod asking;
 mod backup;
 mod cluster;
 mod diverged;
@@ -13,19 +14,18 @@ mod tokens;
 mod verify;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::Router;
 use axum::routing::{get, post};
 use bytes::Bytes;
-use http::StatusCode;
 use quorate_node::{Node, Service};
-use quorate_protocol::{GroupId, Host, NodeId, ReplicaStatus};
-use quorate_storage::Store;
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use quorate_protocol::Host;
+use serde::Serialize;
 use tokio::time::timeout;
 
+use crate::auth::VOUCH;
+use asking::{Answer, Question, from_store};
 pub use cluster::NodeList;
 pub use diverged::{KeptCopy, StoppedGroups};
 pub use group::{GroupLog, GroupReplica, LoggedSlot, ReplicaLog};
@@ -33,35 +33,11 @@ pub use health::Health;
 pub use index::{IndexChange, Indexes};
 pub use lost::LostGroup;
 pub use status::{CatchUp, ClusterStatus, Link, Member, NodeStatus, RegionStatus};
-pub(crate) use tokens::REVOKE;
 pub use tokens::{ChangedToken, ListedToken, NewToken, SILENT_NODES};
 pub use verify::{Finding, Verdict};
 
-/// The path at which an operator vouches for a node's disk.
-pub(crate) const VOUCH: &str = "/admin/vouch";
-
-/// The time allowed for a question that the disk need not work hard for.
-const QUICK_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a node catches up before it answers a survey. The rest of the asker's time is for the checksums.
 const MAX_CATCH_UP_TIME: Duration = Duration::from_secs(60);
-
-/// Why a node has no answer, in words for the operator.
-type Answer<T> = Result<T, String>;
-/// The status and the text with which an operator's request fails.
-pub(crate) type Refusal = (StatusCode, String);
-
-/// What one node asks another on an operator's behalf.
-#[derive(Serialize, Deserialize)]
-enum Question {
-    Status,
-    Log { group: GroupId, limit: usize },
-    Compare { group: GroupId },
-    Overrule { group: GroupId },
-    Survey { first: GroupId, last: GroupId },
-    Watch { groups: Vec<GroupId>, length: Duration },
-    Remains { group: GroupId, is_saved: bool },
-    GiveUp { group: GroupId },
-}
 
 /// The paths under `/admin`. From now on the node also answers the other nodes' questions.
 pub(crate) fn routes(node: &Arc<Node>) -> Router<Arc<Node>> {
@@ -139,51 +115,6 @@ async fn while_disk_works<T>(node: &Node, work: impl Future<Output = Answer<T>>)
     }
 }
 
-/// Reads on a thread that may block, if this node's copy of `group`'s shard is one to go by.
-async fn from_store<T: Send + 'static>(
-    node: &Arc<Node>,
-    group: GroupId,
-    read: impl FnOnce(&Store) -> quorate_storage::Result<T> + Send + 'static,
-) -> Answer<T> {
-    match node.replica_status(node.shard_of(group)).await {
-        Some(ReplicaStatus::Good) => {}
-        Some(ReplicaStatus::Recovering { .. }) => return Err("it is recovering".into()),
-        Some(ReplicaStatus::Superseded) | None => return Err("it no longer holds the shard".into()),
-    }
-    let node = node.clone();
-    let result = tokio::task::spawn_blocking(move || read(node.store())).await;
-    result.map_err(|error| error.to_string())?.map_err(|error| error.to_string())
-}
-
 fn encode<T: Serialize>(answer: Answer<T>) -> Bytes {
     postcard::to_stdvec(&answer).expect("answers are plain data").into()
-}
-
-async fn ask<T: DeserializeOwned>(
-    node: &Node,
-    to: NodeId,
-    question: &Question,
-    time_limit: Duration,
-) -> Answer<T> {
-    let question = postcard::to_stdvec(question).expect("questions are plain data").into();
-    let reply = node.call(to, Service::Admin, question, Instant::now() + time_limit).await;
-    postcard::from_bytes(&reply.map_err(|error| error.to_string())?)
-        .map_err(|_| "its answer is in an unknown format".to_owned())?
-}
-
-fn name_of(node: &Node, id: NodeId) -> String {
-    node.map().member(id).map_or_else(|| region_of(node, id.region), |member| member.name.clone())
-}
-
-fn region_of(node: &Node, region: quorate_protocol::RegionId) -> String {
-    node.config().cluster.regions[region.index()].clone()
-}
-
-fn parse_group(id: &str) -> Result<GroupId, Refusal> {
-    let number = u128::from_str_radix(id, 16).map_err(|_| bad_request("a group's id is 32 hex digits"))?;
-    Ok(GroupId(number.to_be_bytes()))
-}
-
-pub(crate) fn bad_request(why: impl ToString) -> Refusal {
-    (StatusCode::BAD_REQUEST, why.to_string())
 }

@@ -13,8 +13,9 @@ use quorate_protocol::{Host, HotGroup, RegionId, ReplicaStatus, Report};
 use quorate_storage::{DamageReport, Reach};
 use serde::{Deserialize, Serialize};
 
+use super::asking::{QUICK_TIMEOUT, Question, Refusal, ask, bad_request, name_of, region_of};
 use super::health::CATCHING_UP;
-use super::{QUICK_TIMEOUT, Question, Refusal, ask, bad_request, name_of, region_of, symptoms};
+use super::symptoms;
 use crate::auth::Pass;
 use crate::metrics::{BUCKETS_MS, Calls};
 
@@ -26,7 +27,7 @@ const NODES_AT_ONCE: usize = 256;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ClusterStatus {
     /// The verdict.
-    pub health: super::Health,
+    pub health: super::health::Health,
     /// The verdict and its reason, in a sentence.
     pub summary: String,
     /// The node that was asked, and that asked the others.
@@ -93,7 +94,7 @@ pub struct NodeStatus {
     /// The groups that it knows itself to be behind on.
     pub stale_groups: usize,
     /// The groups that it does not serve.
-    pub stopped_groups: super::StoppedGroups,
+    pub stopped_groups: super::diverged::StoppedGroups,
     /// The bad blocks that its store has found since the node started, and how its scrubber is doing.
     pub damage: DamageReport,
     /// How quickly it is catching up.

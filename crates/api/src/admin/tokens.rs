@@ -12,11 +12,8 @@ use http::StatusCode;
 use quorate_node::Node;
 use serde::{Deserialize, Serialize};
 
-use super::{Refusal, bad_request};
-use crate::auth::{self, Book, Grant, Hash, LEASE, Pass, Spread, Token};
-
-/// The path at which a token is revoked. It is the only change that needs no majority.
-pub const REVOKE: &str = "/admin/tokens/revoke";
+use super::asking::{Refusal, bad_request};
+use crate::auth::{self, Book, Grant, Hash, LEASE, Pass, REVOKE, Spread, Token};
 
 /// The header in which the list of tokens names the nodes that did not answer. Those may know of further tokens.
 pub const SILENT_NODES: &str = "quorate-silent-nodes";

@@ -3,9 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use quorate_call::token::{Grant, Hash};
 use serde::{Deserialize, Serialize};
-
-use super::{Grant, Hash};
 
 /// How much of its name a revoked token keeps.
 const REVOKED_NAME_BYTES: usize = 32;

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_call::token::Hash;
 use quorate_node::{ClusterMap, MapVersion, Node};
 use quorate_protocol::{NodeId, Shard, Table};
 use serde::{Deserialize, Serialize};
 
+use super::book::Token;
 use super::sponsors::Sponsors;
 use super::tally::Holding;
-use super::{Hash, Token};
 
 /// The only question between keepers: take note of these tokens, and send your book unless it then has this digest.
 #[derive(Clone, Serialize, Deserialize)]

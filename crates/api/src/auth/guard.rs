@@ -13,8 +13,12 @@ use tonic::Status;
 
 use super::keeper::Keeper;
 use super::pass::Pass;
-use crate::admin::{REVOKE, VOUCH};
 use crate::console;
+
+/// The path at which an operator vouches for a node's disk.
+pub const VOUCH: &str = "/admin/vouch";
+/// The path at which a token is revoked. It is the only change that needs no majority.
+pub const REVOKE: &str = "/admin/tokens/revoke";
 
 /// How a connection's requests are checked.
 pub type Guard = quorate_port::guard::Guard<Keeper>;

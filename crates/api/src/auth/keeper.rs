@@ -21,18 +21,19 @@ use arc_swap::ArcSwap;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
 use parking_lot::{Mutex, MutexGuard};
+use quorate_call::token::{Grant, Hash};
 use quorate_node::{ClusterMap, Node, Role, Service};
 use quorate_protocol::{self as protocol, NodeId, Shard};
 use quorate_worker::uptime;
 use tokio::sync::oneshot;
 
 use super::awareness::Awareness;
-use super::book::Book;
+use super::book::{Book, Token};
 use super::exchange::{Answer, HasMap, Question, ask_in_step, encode};
 use super::ledger::Ledger;
 use super::sponsors::Sponsors;
+use super::spread::Spread;
 use super::tally::{Holding, Tally};
-use super::{Grant, Hash, Spread, Token};
 
 const STORED_AS: &str = "tokens";
 const SPONSORS_STORED_AS: &str = "token_sponsors";

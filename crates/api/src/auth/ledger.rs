@@ -7,12 +7,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use quorate_call::token::Hash;
 use quorate_node::ClusterMap;
 use quorate_protocol::{NodeId, Shard};
 use serde::{Deserialize, Serialize};
 
+use super::book::{Book, Token};
 use super::sponsors::Sponsors;
-use super::{Book, Hash, Token};
 
 /// A node's stored knowledge of tokens.
 #[derive(Clone, Default, Serialize, Deserialize)]

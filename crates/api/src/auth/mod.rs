@@ -16,7 +16,7 @@ mod tally;
 pub use quorate_call::token::{Access, Grant, Hash, unauthenticated};
 
 pub use book::{Book, Token};
-pub use guard::{Guard, guard_route, readiness};
+pub use guard::{Guard, REVOKE, VOUCH, guard_route, readiness};
 pub use keeper::{Keeper, LEASE};
 pub use pass::{Pass, unconfirmed};
 pub use security::{Protection, Security};

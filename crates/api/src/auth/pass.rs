@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use quorate_call::token::{Grant, Hash, unauthenticated};
 use tonic::Status;
 
-use super::{Grant, Hash, Keeper, unauthenticated};
+use super::keeper::Keeper;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
@@ -36,7 +37,9 @@ impl Pass {
             look().or_else(|| (is_confirmed && !is_unproven()).then(|| look().flatten()))
         };
         let judged = match judge() {
-            None => Box::pin(keeper.node.wait_unless_cut_off(judge, Instant::now() + super::LEASE)).await,
+            None => {
+                Box::pin(keeper.node.wait_unless_cut_off(judge, Instant::now() + super::keeper::LEASE)).await
+            }
             judged => judged,
         };
         let grant = judged.ok_or_else(unconfirmed)?.ok_or_else(unauthenticated)?;

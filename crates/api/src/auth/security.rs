@@ -3,11 +3,12 @@
 use std::io;
 use std::sync::Arc;
 
+use quorate_call::token::Hash;
 use quorate_node::{Config, Node};
 use tokio_rustls::TlsAcceptor;
 
-use super::keeper::Configured;
-use super::{Guard, Hash, Keeper};
+use super::guard::Guard;
+use super::keeper::{Configured, Keeper};
 use crate::tls;
 
 /// The certificate and the configured tokens, if the node takes tokens.

@@ -3,9 +3,8 @@
 
 use std::sync::Arc;
 
+use quorate_call::token::Access::{Admin, Read, Write};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-use super::Access::{Admin, Read, Write};
 
 #[derive(Serialize, Deserialize)]
 enum Access {
@@ -24,7 +23,10 @@ struct Grant {
     projects: Option<Vec<String>>,
 }
 
-pub fn serialize<S: Serializer>(grant: &super::Grant, serializer: S) -> Result<S::Ok, S::Error> {
+pub fn serialize<S: Serializer>(
+    grant: &quorate_call::token::Grant,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
     let access = match (grant.access, grant.reads_without_majority) {
         (access, reads_without_majority) if grant.reads_provisionally(false) => {
             Access::WithProvisionalReads { is_admin: access == Admin, reads_without_majority }
@@ -39,7 +41,9 @@ pub fn serialize<S: Serializer>(grant: &super::Grant, serializer: S) -> Result<S
     Grant { access, projects: grant.projects.clone() }.serialize(serializer)
 }
 
-pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<super::Grant>, D::Error> {
+pub fn deserialize<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Arc<quorate_call::token::Grant>, D::Error> {
     let Grant { access, projects } = Grant::deserialize(deserializer)?;
     let provisional_reads = matches!(access, Access::WithProvisionalReads { .. });
     let (access, reads_without_majority) = match access {
@@ -53,7 +57,7 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<sup
             (if is_admin { Admin } else { Write }, reads_without_majority)
         }
     };
-    Ok(Arc::new(super::Grant { access, projects, reads_without_majority, provisional_reads }))
+    Ok(Arc::new(quorate_call::token::Grant { access, projects, reads_without_majority, provisional_reads }))
 }
 
 #[cfg(test)]

@@ -27,7 +27,7 @@ const SMALL_CALLS_BYTES: usize = 1 << 30;
 /// number of connections that stay within their reserves takes [`SHARED_BYTES`] from the others.
 const RESERVED_BYTES: usize = 128 << 10;
 /// The reserves and what is shared, together. Beyond 2,048 connections, each new reserve is taken from the small calls' part.
-const ALL_BYTES: usize = SHARED_BYTES + super::MAX_CONNECTIONS as usize * RESERVED_BYTES;
+const ALL_BYTES: usize = SHARED_BYTES + super::limits::MAX_CONNECTIONS as usize * RESERVED_BYTES;
 /// Projects are counted in so many accounts, by a hash that no client knows.
 const ACCOUNTS: usize = 1024;
 /// How long a connection may hold memory without finishing a call.
@@ -107,7 +107,7 @@ impl Connections {
         let small_calls_bytes = memory.part_of(SMALL_CALLS_BYTES);
         Arc::new(Connections {
             // Each has a reserve.
-            most: most.min(memory.cut_if_small(super::MAX_CONNECTIONS as usize)),
+            most: most.min(memory.cut_if_small(super::limits::MAX_CONNECTIONS as usize)),
             small_calls_bytes,
             open: Mutex::new(Open { next: 0, by_age: FxHashMap::default(), counts: vec![0; workers] }),
             held: AtomicIsize::new(0),

@@ -21,7 +21,7 @@ use quorate_storage::Reach;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{Question, Refusal, ask, bad_request, name_of, parse_group};
+use super::asking::{Question, Refusal, ask, bad_request, name_of, parse_group};
 use evidence::{Conclusion, Evidence};
 pub use patience::Reader;
 use replica::{Sighting, Survey};
@@ -270,7 +270,7 @@ impl Inquiry {
     async fn note(&mut self, group: GroupId, different: bool, detail: String) {
         let read =
             move |store: &quorate_storage::Store| quorate_entity::root_of(&store.view(group, Reach::Sweep)?);
-        let root = super::from_store(&self.node, group, read).await.ok().flatten();
+        let root = super::asking::from_store(&self.node, group, read).await.ok().flatten();
         let key = root.as_ref().map(quorate_entity::describe);
         self.verdict.note(Finding { group: group.to_string(), key, different, detail });
     }

@@ -9,7 +9,7 @@ use quorate_protocol::{GroupId, NodeId, RegionSet};
 
 use super::replica::Survey;
 use super::{Verdict, after};
-use crate::admin::{Answer, Question, ask, name_of};
+use crate::admin::asking::{Answer, Question, ask, name_of};
 
 /// A link may be about to open, and a damaged group about to be repaired.
 const INSIST_FOR: Duration = Duration::from_secs(3);

@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Verdict;
-use crate::admin::Answer;
+use crate::admin::asking::Answer;
 
 /// A command asks again at once, so one that has not by then has ended.
 const FORGET_AFTER: Duration = Duration::from_secs(120);
