@@ -29,6 +29,9 @@ void quorate_release_watcher(const Watcher* watcher);
 void quorate_rest(const Rest* rest, bool is_flush);
 void quorate_release_rest(const Rest* rest);
 void quorate_copy_manifest(Bytes folder);
+// Reads for this thread's check of the disk. It shortens `length` at the end of the file, and gives a `failure`, which is
+// a `std::string`, to `quorate_note_failure`.
+bool quorate_read_disk(Bytes path, uint64_t offset, size_t* length, char* into, void* failure);
 // Appends text to a Rust `String`.
 void quorate_append(void* text, Bytes more);
 }

@@ -7,6 +7,7 @@
 #include <deque>
 #include <memory>
 
+#include "check.h"
 #include "db/blob/blob_contents.h"
 #include "rocksdb/advanced_cache.h"
 #include "rocksdb/options.h"
@@ -90,6 +91,10 @@ class CheckedCache : public CacheWrapper {
   Handle* Lookup(const Slice& key, const CacheItemHelper*, CreateContext*, Priority priority,
                  Statistics* statistics) override {
     Handle* handle = target_->Lookup(key, nullptr, nullptr, priority, statistics);
+    if (handle && is_checking_disk && !Contents(Open(handle).object, Open(handle).helper->role).empty()) {
+      target_->Release(handle);
+      return nullptr;
+    }
     if (!handle || Open(handle).hash == Open(handle).CurrentHash()) return handle;
     target_->Release(handle);
     target_->Erase(key);
@@ -123,6 +128,8 @@ class CheckedCache : public CacheWrapper {
 };
 
 }  // namespace
+
+extern "C" void quorate_set_checking_disk(bool is_checking) { is_checking_disk = is_checking; }
 
 // The `rocksdb` crate gives no access to a cache, so `holder` is a set of options that has it as its cache of blobs.
 extern "C" void quorate_check_cache(Options* holder) {

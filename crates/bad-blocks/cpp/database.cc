@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "bridge.h"
+#include "file/random_access_file_reader.h"
 #include "filter.h"
 #include "rocksdb/advanced_cache.h"
 #include "rocksdb/db.h"
@@ -13,6 +14,8 @@
 #include "rocksdb/listener.h"
 #include "rocksdb/sst_file_reader.h"
 #include "rocksdb/table.h"
+#include "table/block_based/block_based_table_builder.h"
+#include "table/meta_blocks.h"
 
 using namespace rocksdb;
 
@@ -85,6 +88,23 @@ bool quorate_verify_table(Bytes path, bool is_direct, void* failure) {
   // Each reader has a cache of its own. Opening loads the parts of a split filter, if it knows that kind of filter.
   const std::shared_ptr<const FilterPolicy> bloom(NewBloomFilterPolicy(10));
   return read(bloom, false) && read(NewPrefixFilter(bloom, 0), true);
+}
+
+bool quorate_verify_table_frame(Bytes path, bool is_direct, void* failure) {
+  static const ImmutableOptions* const options = new ImmutableOptions(Options());
+  const std::string name = path.slice().ToString();
+  FileOptions how;
+  how.use_direct_reads = is_direct;
+  uint64_t size = 0;
+  std::unique_ptr<RandomAccessFileReader> file;
+  std::unique_ptr<TableProperties> properties;
+  if (!Report(RandomAccessFileReader::Create(options->fs, name, how, &file, nullptr), failure) ||
+      !Report(options->fs->GetFileSize(name, IOOptions(), &size, nullptr), failure)) {
+    return false;
+  }
+  const Status read = ReadTableProperties(file.get(), size, kBlockBasedTableMagicNumber, *options, ReadOptions(), &properties);
+  // A bad footer may pass for that of an unknown format, and not every message names the file.
+  return Report(read.ok() || read.IsIOError() ? read : Status::Corruption(name, read.ToString()), failure);
 }
 
 }  // extern "C"

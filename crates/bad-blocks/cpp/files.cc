@@ -1,5 +1,6 @@
-// The ordinary file system, with four changes: nothing is deleted from a folder whose state is in doubt, each manifest gets
-// a copy, only a limited number of tables and blob files are open at once, and a read can decline to wait (`at_once.h`).
+// The ordinary file system, with five changes: nothing is deleted from a folder whose state is in doubt, each manifest gets
+// a copy, only a limited number of tables and blob files are open at once, a read can decline to wait (`at_once.h`), and a
+// check of the disk reads past the kernel's cache (`check.h`).
 
 #include <sys/resource.h>
 #include <sys/uio.h>
@@ -17,6 +18,7 @@
 
 #include "at_once.h"
 #include "bridge.h"
+#include "check.h"
 #include "env/io_posix.h"
 #include "rocksdb/env.h"
 #include "rocksdb/file_system.h"
@@ -179,6 +181,7 @@ class ReopenedFile : public FSRandomAccessFile {
   IOStatus Read(uint64_t offset, size_t length, const IOOptions& options, Slice* result, char* scratch,
                 IODebugContext* debug) const override {
     if (options.timeout == kAtOnce) return ReadAtOnce(offset, length, result, scratch);
+    if (is_checking_disk) return ReadDisk(offset, length, result, scratch);
     // A compaction has too low a priority to do anything that clients wait for.
     if (options.io_activity != Env::IOActivity::kCompaction) open_.FetchWanted();
     OpenFiles::File file;
@@ -193,13 +196,14 @@ class ReopenedFile : public FSRandomAccessFile {
   }
 
   IOStatus MultiRead(FSReadRequest* requests, size_t count, const IOOptions& options, IODebugContext* debug) override {
+    if (is_checking_disk) return FSRandomAccessFile::MultiRead(requests, count, options, debug);
     OpenFiles::File file;
     IOStatus status = Open(&file);
     return status.ok() ? file->MultiRead(requests, count, options, debug) : status;
   }
 
   IOStatus Prefetch(uint64_t offset, size_t length, const IOOptions& options, IODebugContext* debug) override {
-    if (options.timeout == kAtOnce) return IOStatus::OK();
+    if (options.timeout == kAtOnce || is_checking_disk) return IOStatus::OK();
     OpenFiles::File file;
     IOStatus status = Open(&file);
     return status.ok() ? file->Prefetch(offset, length, options, debug) : status;
@@ -213,6 +217,15 @@ class ReopenedFile : public FSRandomAccessFile {
   IOStatus GetFileSize(uint64_t* size) override { return system_.GetFileSize(path_, IOOptions(), size, nullptr); }
 
  private:
+  IOStatus ReadDisk(uint64_t offset, size_t length, Slice* result, char* scratch) const {
+    std::string failure;
+    if (!quorate_read_disk(Lend(path_), offset, &length, scratch, &failure)) {
+      return failure.starts_with("Corruption") ? IOStatus::Corruption(failure) : IOStatus::IOError(failure);
+    }
+    *result = Slice(scratch, length);
+    return IOStatus::OK();
+  }
+
   // Any failure is left for a read that may wait to find again.
   IOStatus ReadAtOnce(uint64_t offset, size_t length, Slice* result, char* scratch) const {
     constexpr size_t kMaxLength = 64 << 10;
@@ -283,6 +296,8 @@ class GuardedFiles : public FileSystemWrapper {
 };
 
 }  // namespace
+
+extern "C" void quorate_note_failure(std::string* failure, Bytes text) { failure->assign(text.data, text.size); }
 
 extern "C" void quorate_guard_files(Options* options) {
   // It is never freed, because RocksDB's threads may use it while the process ends.

@@ -3,21 +3,18 @@
 //! A blob file is a header, records in the order of their keys, and a footer (`db/blob/blob_log_format.h`).
 //! Nothing here changes a file, so a mistake in reading that format can only misplace the search for damage.
 
-use std::fs::{File, OpenOptions};
+use std::fs::File;
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use rustix::fs::OFlags;
-
 use crate::Gap;
+use crate::direct::{self, SECTOR};
 
 const MAGIC: [u8; 4] = 0x0024_8f37_u32.to_le_bytes();
 const FILE_HEADER: usize = 30;
 const RECORD_HEADER: usize = 32;
 const FOOTER: usize = 32;
-/// Direct reads must be aligned to this, and a disk loses no less.
-const SECTOR: usize = 4096;
 /// A vote that is being synced waits behind one read of this size at most.
 const READ_BYTES: usize = 256 << 10;
 
@@ -33,20 +30,23 @@ pub struct BlobDamage {
 /// Reads a whole blob file from the disk itself, past the kernel's cache, and checks every record.
 /// `family` is the id of its column family. The result is `None` if the file is sound.
 pub fn verify_blob_file(path: &Path, family: u32) -> io::Result<Option<BlobDamage>> {
-    let file = open_direct(path).or_else(|_| File::open(path))?;
+    let file = direct::open(path)?;
     let length = file.metadata()?.len() as usize;
-    let mut buffer = vec![0; length.next_multiple_of(SECTOR) + SECTOR];
-    let start = buffer.as_ptr().align_offset(SECTOR);
-    let bytes = &mut buffer[start..start + length.next_multiple_of(SECTOR)];
-    for (index, chunk) in bytes.chunks_mut(READ_BYTES).enumerate() {
-        read_around_bad_sectors(&file, chunk, index * READ_BYTES, length);
-    }
-    Ok(examine(&bytes[..length], family))
+    direct::with_sectors(length, |bytes| {
+        for (index, chunk) in bytes.chunks_mut(READ_BYTES).enumerate() {
+            read_around_bad_sectors(&file, chunk, index * READ_BYTES, length);
+        }
+        Ok(examine(&bytes[..length], family))
+    })
 }
 
-/// Fails on a file system that has no direct reads.
-pub(crate) fn open_direct(path: &Path) -> io::Result<File> {
-    OpenOptions::new().read(true).custom_flags(OFlags::DIRECT.bits() as i32).open(path)
+/// Whether a blob file has the header and the footer without which RocksDB does not open it.
+pub(crate) fn has_sound_frame(file: &File, family: u32) -> io::Result<bool> {
+    let header = direct::read(file, 0, FILE_HEADER)?;
+    let footer = direct::read(file, file.metadata()?.len().saturating_sub(FOOTER as u64), FOOTER)?;
+    Ok((header.len(), footer.len()) == (FILE_HEADER, FOOTER)
+        && is_header(&header, family)
+        && is_footer(&footer))
 }
 
 /// Leaves zeros in place of each sector that the disk cannot give back.

@@ -51,6 +51,9 @@ unsafe extern "C" {
         failure: *mut c_void,
     ) -> bool;
     fn quorate_verify_table(path: Bytes, is_direct: bool, failure: *mut c_void) -> bool;
+    fn quorate_verify_table_frame(path: Bytes, is_direct: bool, failure: *mut c_void) -> bool;
+    safe fn quorate_set_checking_disk(is_checking: bool);
+    fn quorate_note_failure(failure: *mut c_void, text: Bytes);
 }
 
 /// A cache that checks a block or a blob at each use, and has it read from its file again if it has changed.
@@ -148,6 +151,16 @@ pub(crate) fn verify_table(path: &Path, is_direct: bool) -> Result<(), String> {
     report(|failure| unsafe { quorate_verify_table(path, is_direct, failure) })
 }
 
+pub(crate) fn verify_table_frame(path: &Path, is_direct: bool) -> Result<(), String> {
+    let path = Bytes::lend(path.as_os_str().as_bytes());
+    // SAFETY: the path is borrowed for the length of the call.
+    report(|failure| unsafe { quorate_verify_table_frame(path, is_direct, failure) })
+}
+
+pub(crate) fn set_checking_disk(is_checking: bool) {
+    quorate_set_checking_disk(is_checking);
+}
+
 /// Gives `call` a `String` for `quorate_append` to write its failure in.
 fn report(call: impl FnOnce(*mut c_void) -> bool) -> Result<(), String> {
     let mut failure = String::new();
@@ -175,6 +188,29 @@ unsafe extern "C" fn quorate_copy_manifest(folder: Bytes) {
     // SAFETY: the bytes are lent for this call.
     let folder = unsafe { folder.to_vec() };
     _ = crate::manifest_copy::write(Path::new(OsStr::from_bytes(&folder)));
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn quorate_read_disk(
+    path: Bytes,
+    offset: u64,
+    length: &mut usize,
+    into: *mut u8,
+    failure: *mut c_void,
+) -> bool {
+    // SAFETY: the bytes are lent for this call.
+    let path = unsafe { path.to_vec() };
+    let read = crate::check::read(Path::new(OsStr::from_bytes(&path)), offset, *length);
+    match &read {
+        Ok(bytes) => {
+            *length = bytes.len().min(*length);
+            // SAFETY: the caller's buffer has room for as many bytes as it has asked for.
+            unsafe { into.copy_from_nonoverlapping(bytes.as_ptr(), *length) }
+        }
+        // SAFETY: `failure` is the caller's string, and the text is borrowed for the length of the call.
+        Err(why) => unsafe { quorate_note_failure(failure, Bytes::lend(why.as_bytes())) },
+    }
+    read.is_ok()
 }
 
 #[unsafe(no_mangle)]

@@ -9,12 +9,15 @@
 //! the [`Gap`] to a [`Watcher`], and fails without stopping writes. Once the watcher has seen to it that
 //! nothing relies on the keys in the gap, it lets the next attempt skip them, and the bad block is gone.
 //!
-//! A block can also go bad in memory, which a [`CheckedCache`] notices.
+//! A block can also go bad in memory, which a [`CheckedCache`] notices. And a cache can hide a block that has gone
+//! bad on the disk, so a [`DiskCheck`] reads past all caches.
 //!
 //! The crate knows nothing of what the keys mean, and it is the only one that uses RocksDB's C++ interface.
 
 mod blob_file;
 mod bridge;
+mod check;
+mod direct;
 mod manifest_copy;
 
 use std::path::Path;
@@ -24,6 +27,7 @@ pub use bridge::{
     CheckedCache, blob_files, drop_cached_blocks, guard_compactions, guard_files, guard_tables, pace,
     rewrite_table, table_may_hold,
 };
+pub use check::DiskCheck;
 pub use manifest_copy::{MANIFEST_COPY, read_manifest_copy};
 
 /// How the failure of a compaction begins, if it has failed because a [`Watcher`] refused a gap.
@@ -64,5 +68,5 @@ pub trait Watcher: Send + Sync + 'static {
 /// Reads a whole table from the disk itself, past RocksDB's cache and the kernel's, and checks every block.
 /// The error is RocksDB's description of the first fault.
 pub fn verify_table(path: &Path) -> Result<(), String> {
-    bridge::verify_table(path, blob_file::open_direct(path).is_ok())
+    bridge::verify_table(path, direct::is_supported(path))
 }

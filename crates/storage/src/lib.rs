@@ -41,7 +41,7 @@ mod vote_log;
 mod watch;
 
 pub use cached::Cached;
-pub use damage::{DamageReport, Remains};
+pub use damage::{DamageReport, Remains, check_disk};
 pub use engine::Sizes;
 pub use engine::reader::Reach;
 pub use error::{Error, Result};
@@ -52,6 +52,7 @@ pub use folder::{
 pub use group::view::{Checksum, View};
 pub use limits::Options;
 pub use past::{Milestone, Replay, log_digest_after};
+pub use quorate_bad_blocks::DiskCheck;
 pub use restore::{IDENTITY, RESTORED, RUN, Restored, restore};
 pub use store::Store;
 pub use transfer::{Founded, rewrite_page, validate_page};

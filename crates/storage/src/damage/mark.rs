@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use quorate_protocol::GroupId;
 
-use super::MAX_DAMAGED_GROUPS;
+use super::{MAX_DAMAGED_GROUPS, rescue};
 use crate::group::lock::GroupLock;
 use crate::group::record::GroupRecord;
 use crate::group::scan;
@@ -112,12 +112,13 @@ pub fn surviving<T>(
     mark(parts, group, during).and_then(|()| attempt())
 }
 
-/// Reads all of a group, and marks it if that fails.
+/// Reads all of a group as a client would, and then from the disk itself. It marks the group if a part cannot be had.
 pub(super) fn mark_if_unreadable(parts: &Parts, group: GroupId) -> Result<()> {
     if is_marked(parts, group) {
         return Ok(());
     }
-    match View::new(parts, group, Reach::Sweep).and_then(|view| view.check_whole()) {
+    let read = View::new(parts, group, Reach::Sweep).and_then(|view| view.check_whole());
+    match read.and_then(|()| rescue::secure(parts, group)) {
         Err(Error::GroupDamaged(_)) => mark_if_present(parts, group, false),
         read => read,
     }

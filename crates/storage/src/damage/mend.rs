@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use quorate_protocol::GroupId;
 
+use super::rescue;
 use crate::group::apply;
 use crate::group::lock::GroupLock;
 use crate::group::write::GroupWrite;
@@ -66,6 +67,7 @@ impl Mender {
 fn mend(parts: &Parts, group: GroupId) -> Result<()> {
     let beneath = parts.memory_of(group).capture_beneath_mark(group);
     beneath.into_view(Reach::Sweep)?.check_whole()?;
+    rescue::secure(parts, group)?;
     let began = Instant::now();
     // Executing entries is far quicker than choosing them, so this gains on the group's writers.
     while began.elapsed() < MAX_TURN && parts.usage.has_room(Class::Heavy) && !take_step(parts, group)? {}

@@ -5,7 +5,8 @@
 //! [can be read again](mend).
 //!
 //! Reads, compactions and the [scrubber](scrubber) report what they run into as [`Findings`]. The scrubber's
-//! thread acts on those, in one way for [tables] and in another for [blob files](blobs).
+//! thread acts on those, in one way for [tables] and in another for [blob files](blobs). It looks at a group
+//! past all caches, and [writes anew](rescue) what only a cache still has.
 //!
 //! The `groups` and `meta` families hold promises, votes and heads, which no single peer can give back. A bad
 //! block there still counts as a lost disk, and so does a file that is missing or that RocksDB cannot open.
@@ -15,6 +16,7 @@ pub mod mark;
 mod mend;
 pub mod owner;
 mod remains;
+mod rescue;
 mod schedule;
 pub mod scrubber;
 mod tables;
@@ -31,6 +33,7 @@ use serde::{Deserialize, Serialize};
 use crate::engine::layout::{self, LAST_GROUP};
 use crate::maintenance::Alarm;
 pub use remains::Remains;
+pub use rescue::check_disk;
 
 /// A store with more damaged groups than this counts as a lost disk, since each mark takes memory. No table has
 /// the records of so many.
@@ -92,11 +95,16 @@ pub struct Findings {
 impl Findings {
     /// A read of a group has failed. `why` is RocksDB's message, which names the file if it is a table.
     pub fn report_read(&self, group: GroupId, why: &str) {
-        let name = why.split_once(".sst").and_then(|(before, _)| before.rsplit('/').next());
+        self.report_table(why);
         self.report(|reports| {
-            reports.groups.extend((reports.groups.len() < MAX_REPORTED_GROUPS).then_some(group));
-            reports.tables.extend(name.and_then(|number| number.parse::<u64>().ok()));
+            reports.groups.extend((reports.groups.len() < MAX_REPORTED_GROUPS).then_some(group))
         });
+    }
+
+    /// Has the table that RocksDB's message names written again, if it names one.
+    pub fn report_table(&self, why: &str) {
+        let name = why.split_once(".sst").and_then(|(before, _)| before.rsplit('/').next());
+        self.report(|reports| reports.tables.extend(name.and_then(|number| number.parse::<u64>().ok())));
     }
 
     fn report(&self, add: impl FnOnce(&mut Reports)) {

@@ -7,6 +7,7 @@ use quorate_entity::{GivenUp, Rows, is_entity};
 use quorate_protocol::{Digest, GroupId, Page, Slot};
 use serde::{Deserialize, Serialize};
 
+use super::rescue;
 use crate::group::load;
 use crate::group::record::{ALL_KEYS, GroupRecord};
 use crate::parts::Parts;
@@ -46,9 +47,10 @@ impl Store {
             })
         };
         let is_final = parts.memory_of(group).metadata.damaged.get(&group).is_some_and(|it| it.is_final);
+        let is_sound = has_record && is_whole && !is_final && is_readable(rescue::secure(parts, group))?;
         Ok(Remains {
             decided: self.load_within(group, Reach::Sweep)?.decided(),
-            sound_at: (has_record && is_whole && !is_final).then(|| view.head().applied),
+            sound_at: is_sound.then(|| view.head().applied),
             entities,
             file: (is_saved && entities > 0).then(save).transpose()?,
         })

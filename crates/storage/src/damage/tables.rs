@@ -22,13 +22,10 @@ use quorate_bad_blocks::{drop_cached_blocks, rewrite_table, table_may_hold, veri
 use quorate_protocol::{GroupId, Partition};
 use rocksdb::LiveFile;
 
-use super::{TableGap, WriteOff, groups_between, mark};
+use super::{TableGap, WriteOff, groups_between, mark, rescue};
 use crate::engine::layout::Family;
-use crate::group::lock::GroupLock;
-use crate::group::write::GroupWrite;
-use crate::memory::usage::Class;
 use crate::parts::Parts;
-use crate::{Error, Reach, Result, checkpoint};
+use crate::{Error, Result, checkpoint};
 
 /// A read error counts only if its file is found to have a bad sector twice, this far apart.
 const CONFIRM_AFTER: Duration = Duration::from_millis(900);
@@ -183,18 +180,8 @@ fn mark_within(
 
 /// Has the next checkpoint write a group's record anew, if memory, the cache or a newer table still has it.
 fn rescue_record(parts: &Parts, group: GroupId) -> Result<bool> {
-    let rescued = GroupLock::acquire(parts, group, Reach::Sweep, true, |memory| {
-        Ok(memory.metadata.damaged.contains_key(&group).then(|| memory.capture_beneath_mark(group)))
-    });
-    let rescued = rescued.and_then(|(lock, view, beneath)| {
-        let is_beneath_mark = beneath.is_some();
-        let view = beneath.map_or(Ok(view), |beneath| beneath.into_view(Reach::Sweep))?;
-        let write =
-            GroupWrite { record: Some(view.record().clone()), is_beneath_mark, ..GroupWrite::default() };
-        lock.commit(write, (Class::Ordinary, Duration::ZERO), false, |_, _| {})
-    });
-    match rescued {
-        Err(Error::GroupDamaged(_) | Error::Refused(_)) => Ok(false),
-        rescued => rescued.map(|()| true),
+    match rescue::write_anew(parts, group, None) {
+        Err(Error::GroupDamaged(_)) => Ok(false),
+        rescued => rescued.map(|_| true),
     }
 }

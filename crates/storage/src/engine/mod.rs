@@ -16,6 +16,7 @@ use std::sync::{Arc, OnceLock};
 use layout::Family;
 use pace::Pacer;
 use parking_lot::Mutex;
+use quorate_bad_blocks::DiskCheck;
 use quorate_protocol::{GroupId, Shard};
 use rocksdb::{ColumnFamily, DB, FlushOptions, ReadOptions, ReadTier, WriteBatch};
 use row_cache::RowCache;
@@ -112,7 +113,6 @@ impl Engine {
     pub fn failed_in(&self, group: GroupId, error: rocksdb::Error) -> Error {
         // The file is not read again here, as it is for other failures. It may have been replaced by now, and
         // whoever goes on to mark the group makes a second attempt anyway.
-        let is_bad_block = |why: &str| why.starts_with("Corruption") || why.contains("While pread");
         match Error::from(error) {
             // A store that is being restored may lack whole files too.
             Error::Damaged(why) | Error::Io(why)
@@ -123,6 +123,18 @@ impl Engine {
             Error::Damaged(why) | Error::Io(why) if is_bad_block(&why) => {
                 self.findings.report_read(group, &why);
                 Error::GroupDamaged(why)
+            }
+            other => self.failed(other),
+        }
+    }
+
+    /// [`Engine::failed`] for a read of promises or heads. A bad block there costs the whole store, unless a check of the
+    /// disk has found it. A cache may still have it then, so the scrubber first tries to write its table again.
+    pub fn failed_among_promises(&self, error: rocksdb::Error) -> Error {
+        match Error::from(error) {
+            Error::Damaged(why) | Error::Io(why) if DiskCheck::is_running() && is_bad_block(&why) => {
+                self.findings.report_table(&why);
+                Error::Io(why)
             }
             other => self.failed(other),
         }
@@ -299,4 +311,9 @@ mod tests {
             assert_eq!(engine.db.get_opt(layout::CUT, &in_tables).unwrap(), Some(layout::encode(&cut)));
         }
     }
+}
+
+/// Whether RocksDB's message says that a block has wrong bytes, or that the disk has failed to read it.
+fn is_bad_block(why: &str) -> bool {
+    why.starts_with("Corruption") || why.contains("While pread")
 }

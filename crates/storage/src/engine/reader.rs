@@ -123,7 +123,7 @@ impl Reader<'_> {
     /// Ends every read that began at `key`. Even one that has succeeded may have seen rows that a bad block hid.
     fn check<T>(self, family: Family, key: &[u8], read: std::result::Result<T, rocksdb::Error>) -> Result<T> {
         if !Family::REPAIRABLE.contains(&family) {
-            return read.map_err(|error| self.engine.failed(error));
+            return read.map_err(|error| self.engine.failed_among_promises(error));
         }
         let group = GroupId(layout::field(key, 0)?);
         if self.engine.findings.has_spoiled(self.tables.sequence, group) {

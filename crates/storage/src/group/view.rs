@@ -268,7 +268,7 @@ impl View {
         self.scan_overflow(ALL_KEYS, false, &mut |_, _| ControlFlow::Continue(()))
     }
 
-    pub(super) fn check_record(&self) -> Result<()> {
+    pub(crate) fn check_record(&self) -> Result<()> {
         if self.record.is_sound() { Ok(()) } else { Err(self.broken()) }
     }
 

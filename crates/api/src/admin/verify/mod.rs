@@ -229,7 +229,7 @@ impl Inquiry {
                 Err(why) => {
                     self.replicas = self.replicas.without(region);
                     self.verdict.absent.insert(self.name(region), why);
-                    self.verdict.hung.extend((took > QUESTION_TIMEOUT / 2).then_some(self.name(region)));
+                    self.verdict.hung.extend((took > QUESTION_TIMEOUT / 4).then_some(self.name(region)));
                 }
             }
         }

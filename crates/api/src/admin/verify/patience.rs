@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quorate_protocol::GroupId;
+use quorate_storage::{DiskCheck, check_disk};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -39,29 +40,41 @@ pub async fn across_requests(
     Some(verdict.expect("only dropping a comparison ends it"))
 }
 
-/// The thread that reads for a question. A long read keeps it running, and one that hangs does not.
+/// The thread that reads the disk for a question. A long read keeps it running, and one that hangs does not.
 #[derive(Clone, Default)]
-pub struct Reader(Arc<Mutex<Option<PathBuf>>>);
+pub struct Reader {
+    /// The file in which the kernel counts the thread's running time.
+    times: Arc<Mutex<Option<PathBuf>>>,
+    check: DiskCheck,
+}
 
 impl Reader {
-    /// Reads on this thread.
+    /// Reads on this thread, past all caches.
     pub fn run<T>(&self, read: impl FnOnce() -> T) -> T {
-        *self.0.lock() = Path::new("/proc/thread-self/schedstat").canonicalize().ok();
-        let result = read();
-        *self.0.lock() = None;
+        *self.times.lock() = Path::new("/proc/thread-self/schedstat").canonicalize().ok();
+        let result = check_disk(&self.check, read);
+        *self.times.lock() = None;
         result
     }
 
-    /// Gives the `work` up after a `period` in which the thread has not run.
+    /// Gives the `work` up after a `period` in which the thread has not run, or when one read of the disk has taken a
+    /// quarter of that. A thread can run while its read hangs, if a driver polls or tries again.
     pub async fn watch<T>(&self, period: Duration, work: impl Future<Output = Answer<T>>) -> Answer<T> {
-        let (mut work, mut last, mut moved) = (pin!(work), None, Instant::now());
-        while moved.elapsed() < period {
-            if let Ok(answer) = timeout(period / 10, &mut work).await {
+        let (mut work, mut last, mut moved) = (pin!(work), (None, None), Instant::now());
+        while moved.elapsed() < if last.0.is_some() { period / 4 } else { period } {
+            if let Ok(answer) = timeout(period / 20, &mut work).await {
                 return answer;
             }
-            let times = self.0.lock().as_ref().and_then(|file| std::fs::read(file).ok());
-            if times != last {
-                (last, moved) = (times, Instant::now());
+            let read = self.check.current_read();
+            let times = self
+                .times
+                .lock()
+                .as_ref()
+                .filter(|_| read.is_none())
+                .and_then(|file| std::fs::read(file).ok());
+            let state = (read, times);
+            if state != last {
+                (last, moved) = (state, Instant::now());
             }
         }
         Err("its reading makes no progress".into())

@@ -1,4 +1,4 @@
-//! A replica's part in verification: checksums of what is on its disk.
+//! A replica's part in verification: checksums of what is on its disk. A [`Reader`](super::Reader) runs these past all caches.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -92,7 +92,7 @@ pub fn watch(store: &Store, groups: &[GroupId], length: Duration) -> Result<Vec<
     let began = Instant::now();
     loop {
         for (&group, kept) in groups.iter().zip(&mut moments) {
-            let Some(view) = unless_damaged(store.view(group, Reach::Disk))? else { continue };
+            let Some(view) = unless_damaged(store.view(group, Reach::Sweep))? else { continue };
             if kept.iter().all(|earlier| earlier.head() != view.head()) {
                 kept.push(view);
                 kept.sort_by_key(roundness);
@@ -108,7 +108,7 @@ pub fn watch(store: &Store, groups: &[GroupId], length: Duration) -> Result<Vec<
     let mut sightings = Vec::new();
     for rank in (0..MOMENTS_PER_GROUP).take_while(|&rank| rank == 0 || began.elapsed() < EFFORT) {
         for view in moments.iter().filter_map(|kept| kept.get(rank)) {
-            sightings.extend(unless_damaged(sight(store, &view.reaching(Reach::Sweep)))?);
+            sightings.extend(unless_damaged(sight(store, view))?);
         }
     }
     Ok(sightings)
