@@ -1,6 +1,7 @@
 //! Bad blocks among the rows, in more regions than could lose their disks. No store is given up for them.
 
 mod afterwards;
+mod checks;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -32,6 +33,22 @@ async fn with_idle_groups(parts: i64, size: usize, adjust: impl FnOnce(&mut Demo
     preload(&rig, (1..=GROUPS).flat_map(|group| (1..=parts).map(move |part| (group, part, size)))).await;
     restart_into_tables(&rig, &Region::ALL).await;
     rig
+}
+
+/// Starts the node of that region with a C file's functions in place of the system's.
+fn preload_c(
+    options: &mut DemoOptions,
+    region: Region,
+    scratch: &Path,
+    text: &str,
+    variables: &[(&str, &Path)],
+) {
+    let (source, library) = (scratch.join("faults.c"), scratch.join("faults.so"));
+    fs::write(&source, text).unwrap();
+    run("cc", "-shared -fPIC -o", &[&library, &source]);
+    for (name, path) in variables.iter().chain([&("LD_PRELOAD", &*library)]) {
+        options.environment.push((format!("{region}-1"), (*name).into(), path.into()));
+    }
 }
 
 async fn read_part(rig: &Rig, region: Region, group: i64) -> Option<pb::Entity> {
@@ -110,17 +127,16 @@ async fn scrubbers_find_bad_bits_in_three_regions_in_different_groups_and_in_the
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn reads_get_past_a_sector_of_a_table_that_three_regions_cannot_read() {
     let scratch = TempDir::new().unwrap();
-    let (source, library) = (scratch.path().join("bad_sector.c"), scratch.path().join("bad_sector.so"));
-    fs::write(&source, include_str!("bad_sector.c")).unwrap();
-    run("cc", "-shared -fPIC -o", &[&library, &source]);
     let link = |region: Region| scratch.path().join(region.to_string());
     let rig = with_idle_groups(20, 600, |options| {
         for region in THREE {
-            let variables = [("LD_PRELOAD", library.clone()), ("BAD_FILE", link(region))];
-            let node = format!("{region}-1");
-            options
-                .environment
-                .extend(variables.map(|(name, path)| (node.clone(), name.into(), path.into())));
+            preload_c(
+                options,
+                region,
+                scratch.path(),
+                include_str!("bad_sector.c"),
+                &[("BAD_FILE", &link(region))],
+            );
         }
     })
     .await;

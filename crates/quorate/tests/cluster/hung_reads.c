@@ -1,4 +1,4 @@
-// Preloaded into a node by `floods.rs`. Reads of the store's tables and blobs hang while the file in HANG_READS exists.
+// Preloaded into a node by `floods.rs` and `bad_blocks/checks.rs`. Reads of the store's tables and blobs hang while the file in HANG_READS exists.
 
 #define _GNU_SOURCE
 #include <errno.h>

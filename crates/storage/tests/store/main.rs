@@ -2,6 +2,7 @@
 
 mod bad_blocks;
 mod bad_memory;
+mod cached_blocks;
 mod cached_rows;
 mod checkpoints;
 mod damage;
