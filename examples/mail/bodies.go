@@ -21,6 +21,7 @@ const (
 	writesAtOnce    = 32
 	readAhead       = 2 << 20
 	longestUpload   = time.Hour
+	longestImport   = 24 * time.Hour
 	valuesInAFilter = 30
 )
 
@@ -75,29 +76,64 @@ func (a account) write(m *message, raw []byte, publish func(finish func(*txn) er
 	})
 }
 
-// giveUpUploads deletes the chunks of the unfinished uploads that began before some time.
-func (a account) giveUpUploads(before time.Time) error {
-	var uploads []*message
+// sweep deletes the chunks that unfinished uploads and removed messages have left, if those are old enough at that time.
+func (a account) sweep(now time.Time) error {
+	givenUp, settled := now.Add(-longestUpload), now.Add(-longestImport).UnixMicro() // A version is a time.
+	var uploads, leftovers []*message
 	err := a.read(func(tx *txn) (err error) {
-		uploads = nil
-		_, err = tx.query(datastore.NewQuery("Upload").Ancestor(a.root), &uploads)
+		uploads, leftovers = nil, nil
+		if _, err = tx.query(datastore.NewQuery("Upload").Ancestor(a.root), &uploads); err == nil {
+			_, err = tx.query(datastore.NewQuery("Leftover").Ancestor(a.root).FilterField("__version__", "<", settled), &leftovers)
+		}
 		return err
 	})
-	isRecent := func(m *message) bool { return m.Written.After(before) }
-	return cmp.Or(err, a.remove(slices.DeleteFunc(uploads, isRecent), isRecent))
+	uploads = slices.DeleteFunc(uploads, func(m *message) bool { return m.Written.After(givenUp) })
+	// Chunks that were written lately may be those of an import, which has yet to write a message that names them.
+	isRewritten := func(tx *txn, m *message) (bool, error) {
+		keys, err := tx.query(datastore.NewQuery("Chunk").Ancestor(m.Body).FilterField("__version__", ">=", settled).KeysOnly(), nil)
+		return len(keys) > 0, err
+	}
+	never := func(*txn, *message) (bool, error) { return false, nil }
+	return cmp.Or(err, a.deleteInBatches(uploads, never), a.deleteInBatches(leftovers, isRewritten))
 }
 
-// deleteWithBodies deletes messages, and the bodies that no others name. A count of each body's messages
-// would be wrong after a restore that has brought only some entities back.
+// One transaction of a sweep has at most so many bodies, and so much mail. A commit may delete 512 MiB.
+const (
+	sweptAtOnce = 100
+	batchBytes  = 64 << 20
+)
+
+func (a account) deleteInBatches(all []*message, isSpared func(*txn, *message) (bool, error)) (err error) {
+	for len(all) > 0 && err == nil {
+		count := 0
+		for size := 0; count < min(len(all), sweptAtOnce) && size < batchBytes; count++ {
+			size += all[count].Size
+		}
+		err = a.editMessages(messageKeys(all[:count]), func(tx *txn, found []*message) error {
+			var leaving []*message
+			for _, m := range found {
+				if spared, err := isSpared(tx, m); err != nil {
+					return err
+				} else if !spared {
+					leaving = append(leaving, m)
+				}
+			}
+			return a.deleteWithBodies(tx, leaving)
+		})
+		all = all[count:]
+	}
+	return err
+}
+
+// deleteWithBodies deletes uploads or leftovers, and those of their bodies that no message names. A count of each
+// body's messages would be wrong after a restore that has brought only some entities back.
 func (a account) deleteWithBodies(tx *txn, messages []*message) error {
-	leaving, unused := map[string]bool{}, map[string]*message{}
+	unused := map[string]*message{}
 	var arrivals []*datastore.Key
 	var bodies []any
 	for _, m := range messages {
-		if unused[m.Body.Name] == nil {
-			arrivals, bodies = append(arrivals, a.arrival(m)), append(bodies, m.Body)
-		}
-		leaving[m.Key.String()], unused[m.Body.Name] = true, m
+		arrivals, bodies = append(arrivals, a.arrival(m)), append(bodies, m.Body)
+		unused[m.Body.Name] = m
 		tx.delete(m.Key)
 	}
 	sharers, err := existing(tx, arrivals)
@@ -107,9 +143,7 @@ func (a account) deleteWithBodies(tx *txn, messages []*message) error {
 		}
 	}
 	for _, m := range sharers {
-		if !leaving[m.Key.String()] {
-			delete(unused, m.Body.Name)
-		}
+		delete(unused, m.Body.Name)
 	}
 	for _, m := range unused {
 		tx.delete(append(m.chunkKeys(everything), m.Body)...) // Older mail has an entity at the body's own key.

@@ -51,8 +51,8 @@ func (s *imapSession) Login(address, password string) error {
 		return imapserver.ErrAuthFailed
 	} else if err == nil {
 		go func() {
-			if err := s.db.account(address).giveUpUploads(time.Now().Add(-longestUpload)); err != nil {
-				log.Print("giving up uploads: ", err)
+			if err := s.db.account(address).sweep(time.Now()); err != nil {
+				log.Print("sweeping chunks: ", err)
 			}
 		}()
 	}

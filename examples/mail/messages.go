@@ -64,9 +64,6 @@ func existing(tx *txn, keys []*datastore.Key) ([]*message, error) {
 // batchSize is how many messages one transaction changes, if the command need not be atomic.
 const batchSize = 2000
 
-// batchBytes is how much mail one transaction removes. A commit may delete 512 MiB.
-const batchBytes = 64 << 20
-
 func (a account) append(folderKey *datastore.Key, m *message, raw []byte) (data *imap.AppendData, err error) {
 	err = a.write(m, raw, func(finish func(*txn) error) error {
 		return a.editFolder(folderKey, func(tx *txn, f *folder) error {
@@ -148,17 +145,18 @@ func (a account) flag(keys []*datastore.Key, change *imap.StoreFlags) error {
 	})
 }
 
-// remove deletes messages for good, except those that are spared as the transaction finds them.
-func (a account) remove(all []*message, spared func(*message) bool) (err error) {
-	for len(all) > 0 && err == nil {
-		count := 0
-		for size := 0; count < len(all) && size < batchBytes; count++ {
-			size += all[count].Size
+// remove deletes messages for good, except those that are spared as the transaction finds them. Their chunks wait for a
+// sweep, because an import may be about to write another message that names them.
+func (a account) remove(all []*message, spared func(*message) bool) error {
+	return a.editMessages(messageKeys(all), func(tx *txn, messages []*message) error {
+		bodies := map[string]*message{}
+		for _, m := range slices.DeleteFunc(messages, spared) {
+			tx.delete(m.Key)
+			bodies[m.Body.Name] = &message{Body: m.Body, Size: m.Size}
 		}
-		err = a.editMessages(messageKeys(all[:count]), func(tx *txn, messages []*message) error {
-			return a.deleteWithBodies(tx, slices.DeleteFunc(messages, spared))
-		})
-		all = all[count:]
-	}
-	return err
+		for name, leftover := range bodies {
+			tx.put(datastore.NameKey("Leftover", name, a.root), leftover)
+		}
+		return nil
+	})
 }

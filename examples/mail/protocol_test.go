@@ -6,6 +6,7 @@ import (
 	"net/smtp"
 	"strings"
 	"testing"
+	"time"
 
 	"cloud.google.com/go/datastore"
 )
@@ -192,8 +193,11 @@ func TestASessionCatchesUpOnMoreDeletionsThanTheGroupKeeps(t *testing.T) {
 	checkEmpty(t, address)
 }
 
+func afterAnyImport() time.Time { return time.Now().Add(longestImport + time.Minute) }
+
 func checkEmpty(t *testing.T, address string) {
 	t.Helper()
+	must(0, db.account(address).sweep(afterAnyImport()))
 	all := datastore.NewQuery("").Ancestor(db.account(address).root).KeysOnly()
 	if keys := must(db.client.GetAll(t.Context(), all, nil)); len(keys) != 2 {
 		t.Errorf("more than the user and the inbox is left: %v", keys)

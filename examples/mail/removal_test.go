@@ -18,13 +18,14 @@ import (
 func TestNoCommitDeletesMoreThanTheStoreAllows(t *testing.T) {
 	address, _ := withNotes(t, 0)
 	var chunks atomic.Int64
-	c := loginAt(t, meddled(t, func(request, _ any) error {
+	counting := meddled(t, func(request, _ any) error {
 		commit, _ := request.(*datastorepb.CommitRequest)
 		if chunks.Add(int64(len(commit.GetMutations()))); len(commit.GetMutations())*chunkSize > 512<<20 {
 			t.Errorf("a commit deletes %d entities", len(commit.GetMutations()))
 		}
 		return nil
-	}), address)
+	})
+	c := loginAt(t, counting, address)
 	a := db.account(address)
 	trash := must(a.create("Trash"))
 	for _, command := range []string{"EXPUNGE", "DELETE Trash"} {
@@ -39,6 +40,7 @@ func TestNoCommitDeletesMoreThanTheStoreAllows(t *testing.T) {
 		c.is(`STORE 1:* +FLAGS.SILENT (\Deleted)`)
 		c.has(command, "t OK")
 	}
+	must(0, counting.account(address).sweep(afterAnyImport()))
 	if chunks.Load() < 2*24*maxMessageSize/chunkSize {
 		t.Error("not all chunks were deleted")
 	}
@@ -94,5 +96,30 @@ func TestALoginDeletesWhatAnOldUploadHasLeft(t *testing.T) {
 	}
 	if left := keys("Chunk"); len(left) == 0 || left[0].Parent.Name != uploads[1].Name {
 		t.Error("only the recent upload should have chunks:", left)
+	}
+}
+
+// Bug 5263. An import has yet to write a copy when the original is expunged, or when a sweep finds its leftover old enough.
+func TestTheBytesOfACopyThatIsBeingImportedAreSpared(t *testing.T) {
+	for _, wasExpungedLongAgo := range []bool{false, true} {
+		address, c := withNotes(t, 1)
+		a := db.account(address)
+		archive := must(a.create("Archive"))
+		c.has("COPY 1 Archive", "t OK")
+		c.is(`STORE 1 +FLAGS.SILENT (\Deleted)`)
+		copied := must(a.changesSince(archive, 0)).written[0]
+		must(0, db.client.Delete(t.Context(), copied.Key))
+		c.is("CLOSE")
+		now := time.Now()
+		if wasExpungedLongAgo {
+			now = time.UnixMicro(must(a.version()) + 1).Add(longestImport)
+			must(db.client.Put(t.Context(), copied.chunkKeys(everything)[0], &chunk{[]byte(note)}))
+		}
+		must(0, a.sweep(now))
+		must(db.client.Put(t.Context(), copied.Key, copied))
+		must(0, a.sweep(afterAnyImport()))
+		if len(must(a.open("Archive")).entries) != 1 {
+			t.Error("the copy is hidden. The original was expunged long ago:", wasExpungedLongAgo)
+		}
 	}
 }

@@ -207,21 +207,6 @@ func knownIssue(t *testing.T, isRight bool) {
 	}
 }
 
-// The import has yet to write the copy when the original is expunged.
-func Test_known_issue_5263_an_expunge_during_an_import_spares_the_bytes_of_a_copy(t *testing.T) {
-	address, c := withNotes(t, 1)
-	archive := must(db.account(address).create("Archive"))
-	c.has("COPY 1 Archive", "t OK")
-	c.is(`STORE 1 +FLAGS.SILENT (\Deleted)`)
-	putBack, copied := save(t, address, "import"), must(db.account(address).changesSince(archive, 0)).written[0]
-	must(0, db.client.Delete(t.Context(), copied.Key))
-	c.is("CLOSE")
-	must(db.client.Put(t.Context(), copied.Key, copied))
-	knownIssue(t, len(must(db.account(address).open("Archive")).entries) == 1)
-	putBack() // The remedy.
-	c.has("SELECT Archive", "* 1 EXISTS")
-}
-
 // mbsync stops only if the old message gets another UID.
 func Test_known_issue_5271_a_restore_to_before_the_upgrade_gives_all_mail_other_uids(t *testing.T) {
 	t.Parallel()

@@ -1,6 +1,6 @@
 //! `quorate restore`: one group, as a backup has it, into a running cluster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufWriter, Write};
 use std::path::PathBuf;
 use std::sync::Mutex;
@@ -28,7 +28,7 @@ use crate::output::{remark, say};
 ///
 /// Without --apply it only shows the difference. With it, the group's present state is first saved to a
 /// file. The restore takes many commits, and overwrites nothing that is written meanwhile. If it is
-/// interrupted, run it again with the same --time.
+/// interrupted, or fails because a client has deleted something meanwhile, run it again with the same --time.
 #[derive(clap::Args)]
 pub struct Args {
     /// The backup: file:///FOLDER or s3://BUCKET/PREFIX
@@ -119,6 +119,7 @@ pub fn run(args: Args) -> Result<()> {
         !past.is_empty() || !present.is_empty(),
         "there was nothing at or under {name} in project {project} at {time}, and there is nothing now"
     );
+    let mut in_place = BTreeSet::from_iter(past.keys().filter(|key| present.contains_key(*key)).cloned());
     let mut differences = compare(past, &present);
     let newer = differences.iter().filter(|it| it.is_newer()).count() as u64;
     let deleted = differences.len() as u64 - newer;
@@ -155,6 +156,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     ensure!(newer == 0 || args.keep_newer || args.discard_newer, "nothing was restored: {choice}");
     differences.retain(|it| args.discard_newer || !it.is_newer());
+    differences.iter().for_each(|it| _ = in_place.remove(&it.key.encode_to_vec()));
     let mut way_back = None;
     if !differences.is_empty() {
         let commands = way_back.insert(save(&args, &name, present).context("nothing was restored")?);
@@ -168,6 +170,10 @@ pub fn run(args: Args) -> Result<()> {
         .with_context(|| format!("{name} may be restored in part, so run this again"))?;
     for key in &conflicts {
         remark!("{} was written during the restore, and is left as it is.", show_key(key));
+    }
+    if restored > 0 {
+        check_still_there(&client, &root, in_place)
+            .with_context(|| format!("{name} may be restored in part, so run this again"))?;
     }
     let kept = conflicts.len() as u64 + if args.discard_newer { 0 } else { newer };
     match json {
@@ -293,6 +299,21 @@ fn quoted(word: &str) -> String {
     let is_plain =
         !word.is_empty() && word.bytes().all(|it| it.is_ascii_alphanumeric() || b"/.:_-@".contains(&it));
     if is_plain { word.into() } else { format!("'{}'", word.replace('\'', r"'\''")) }
+}
+
+/// Fails if a client has deleted an entity that the restore had found in place, and so has not written. What has been put back
+/// may need that entity, as a message needs its bytes, and the client could not know of that yet.
+fn check_still_there(client: &Client, root: &pb::Key, mut in_place: BTreeSet<Vec<u8>>) -> Result<()> {
+    tree::each_batch(client, root, tree::keys_under(root), 0, |batch| {
+        batch.into_iter().for_each(|result| _ = in_place.remove(&by_key(result).0));
+        Ok(())
+    })?;
+    let Some(first) = in_place.first() else { return Ok(()) };
+    bail!(
+        "a client has meanwhile deleted {} that the backup has, such as {}",
+        count(in_place.len() as u64),
+        show_key(&pb::Key::decode(&first[..])?)
+    )
 }
 
 fn undo(client: &Client, project: &str, differences: Vec<Difference>, read_at: i64) -> Result<Written> {

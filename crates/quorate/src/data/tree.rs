@@ -41,6 +41,12 @@ pub fn under(key: &pb::Key, kind: &str) -> pb::Query {
     }
 }
 
+/// A query for the keys at and under a key.
+pub fn keys_under(key: &pb::Key) -> pb::Query {
+    let only_keys = pb::Projection { property: Some(pb::PropertyReference { name: "__key__".into() }) };
+    pb::Query { projection: vec![only_keys], ..under(key, "") }
+}
+
 /// Hands each batch of a query under `key` to `take`. Together they show one state of the group, whose version is returned.
 /// That is the state at `time`, unless this is 0.
 pub fn each_batch(
@@ -104,22 +110,15 @@ fn list_keys(
     key: &pb::Key,
     progress: &mut Progress,
 ) -> Result<(SpooledTempFile, Vec<usize>)> {
-    let only_keys = pb::Projection { property: Some(pb::PropertyReference { name: "__key__".into() }) };
     let mut list = SpooledTempFile::new(MAX_LIST_IN_MEMORY);
     let (mut lengths, mut listed) = (Vec::new(), 0);
-    each_batch(
-        client,
-        key,
-        pb::Query { projection: vec![only_keys], ..under(key, "") },
-        0,
-        |entity_results| {
-            listed += entity_results.len() as u64;
-            progress.show("listed", listed, None);
-            let batch = pb::QueryResultBatch { entity_results, ..Default::default() }.encode_to_vec();
-            lengths.push(batch.len());
-            list.write_all(&batch).context("cannot write a temporary file. Set TMPDIR")
-        },
-    )?;
+    each_batch(client, key, keys_under(key), 0, |entity_results| {
+        listed += entity_results.len() as u64;
+        progress.show("listed", listed, None);
+        let batch = pb::QueryResultBatch { entity_results, ..Default::default() }.encode_to_vec();
+        lengths.push(batch.len());
+        list.write_all(&batch).context("cannot write a temporary file. Set TMPDIR")
+    })?;
     list.rewind()?;
     Ok((list, lengths))
 }

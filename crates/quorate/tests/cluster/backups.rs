@@ -349,6 +349,36 @@ fn one_mailbox_is_put_back() {
     desk.refuses(&format!("quorate backup start --to {url}2"), "Run `quorate backup stop` first");
 }
 
+/// Bug 6003. A full pipe holds the command up between its read and its first commit.
+#[test]
+fn a_restore_fails_if_a_client_meanwhile_deletes_what_it_has_found_in_place() {
+    let desk = Desk::new();
+    let (url, _server) = (desk.url(), desk.serve(""));
+    desk.run(
+        "quorate put User/ada/Body/1 && quorate put User/ada/Message/1 && quorate put User/ada/Message/2",
+    );
+    desk.run(&format!("quorate backup start --to {url} && quorate backup wait"));
+    let before = desk.run("quorate export");
+    let restore =
+        format!("quorate restore --from {url} --time {} --group User/ada --apply --keep-newer", now());
+    let restore_beside_deletion = |key: &str| {
+        desk.run(
+            "quorate delete User/ada/Message/1 && quorate put User/ada/Newer/1 && rm -f before-restore-*",
+        );
+        let fill = "dd if=/dev/zero of=/dev/stdout oflag=nonblock bs=4096 2>/dev/null || true";
+        let wait = "until ls before-restore-* >/dev/null 2>&1; do sleep 0.05; done";
+        desk.run(&format!(
+            "{{ {fill}; {restore} 2>&1 || echo failed; }} | {{ timeout 60 sh -c '{wait}'; quorate delete {key}; tr -d '\\0'; }}"
+        ))
+    };
+    let said = restore_beside_deletion("User/ada/Newer/1");
+    assert!(said.contains("Restored User/ada") && !said.contains("failed"), "{said}");
+    let said = restore_beside_deletion("User/ada/Body/1 User/ada/Newer/1");
+    assert!(said.contains("such as User/ada/Body/1") && said.contains("failed"), "{said}");
+    desk.run(&restore);
+    assert_eq!(desk.run("quorate export"), before);
+}
+
 #[test]
 fn a_backup_goes_on_after_a_crash_and_a_stop_and_is_never_restored_in_part() {
     let desk = Desk::new();
