@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use quorate_protocol::{Disk, GroupId, Slot};
+use quorate_protocol::{AcceptorState, Disk, GroupId, Record, Slot};
 use quorate_storage::{DiskCheck, Error, Reach, check_disk};
 
 use crate::bad_blocks::{LARGE, OFTEN, Pair, SMALL, USERS, flip, length};
@@ -15,9 +15,23 @@ fn spoiled_beneath_the_cache(kind: &str, place: fn(u64) -> u64) -> (Pair, PathBu
         "rows" => (8, SMALL),
         _ => (1, 10),
     };
-    let pair = Pair::with_messages(count, size).restart().restart();
+    let pair = Pair::with_messages(count, size);
+    let promise = |user| {
+        Record::AcceptorState(
+            group(user),
+            AcceptorState { highest: Slot(count as u64), ..Default::default() },
+        )
+    };
+    pair.own.write(1, (1..=USERS).map(promise).collect());
+    let pair = pair.restart().restart();
+    // A start is followed by compactions, which would replace a bad table with what the cache has.
+    eventually("the tables have settled", || {
+        let before = files(pair.own.path(), "sst");
+        std::thread::sleep(2 * OFTEN);
+        before == files(pair.own.path(), "sst")
+    });
     (1..=USERS).for_each(|user| assert_eq!(pair.own.checksum(user), pair.peer.checksum(user)));
-    pair.own.store.load(group(1)).unwrap();
+    (1..=USERS).for_each(|user| drop(pair.own.store.load(group(user)).unwrap()));
     let dir = pair.own.path();
     let file = if kind == "blob" { files(dir, "blob") } else { tables_of(dir, kind) }.pop().unwrap();
     flip(&file, place(length(&file)));
