@@ -284,6 +284,11 @@ impl Engine {
     }
 }
 
+/// Whether RocksDB's message says that a block has wrong bytes, or that the disk has failed to read it.
+fn is_bad_block(why: &str) -> bool {
+    why.starts_with("Corruption") || why.contains("While pread")
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -311,9 +316,4 @@ mod tests {
             assert_eq!(engine.db.get_opt(layout::CUT, &in_tables).unwrap(), Some(layout::encode(&cut)));
         }
     }
-}
-
-/// Whether RocksDB's message says that a block has wrong bytes, or that the disk has failed to read it.
-fn is_bad_block(why: &str) -> bool {
-    why.starts_with("Corruption") || why.contains("While pread")
 }

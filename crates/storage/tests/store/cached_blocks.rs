@@ -100,8 +100,9 @@ fn a_check_that_finds_a_bad_block_of_cached_promises_does_not_cost_the_disk() {
     let (pair, table) = spoiled_beneath_the_cache("groups", |_| 100);
     let (first, last) = (GroupId::default(), GroupId([0xff; 16]));
     let scan = || pair.own.store.scan(first, last, &mut |_, _, _| std::ops::ControlFlow::Continue(()));
+    scan().expect("the cache has the block");
     assert!(matches!(check_disk(&DiskCheck::default(), scan), Err(Error::Io(_))));
-    eventually("the table has been replaced", || !table.exists());
+    eventually("the table has been replaced", || pair.own.store.sync().map(|_| !table.exists()).unwrap());
     check_disk(&DiskCheck::default(), scan).unwrap();
     loses_nothing(pair);
 }
