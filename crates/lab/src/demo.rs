@@ -91,6 +91,7 @@ async fn attend_to_lost_shards(
         let mut command = tokio::process::Command::new(binary);
         command.args(["cluster", "salvage", "--accept-data-loss", "--endpoint", &node.endpoint]);
         command.args(keep_tokens.then_some("--keep-tokens"));
+        command.args(node.last_code().iter().flat_map(|code| ["--code", code]));
         match Credentials::of_demo(dir) {
             Some(secure) => command.env("QUORATE_TOKEN", secure.token).env("QUORATE_CA", secure.ca),
             None => command.env_remove("QUORATE_TOKEN").env_remove("QUORATE_CA"),
@@ -98,7 +99,10 @@ async fn attend_to_lost_shards(
         // It says itself why it has failed, as it does until every node has started.
         let said = String::from_utf8_lossy(&command.kill_on_drop(true).output().await?.stderr).into_owned();
         ensure!(!said.contains("--keep-tokens"), "{}", said.trim());
-        eprint!("{said}");
+        // The node has then written its code to its log, for the next round.
+        if !said.contains("--code") {
+            eprint!("{said}");
+        }
     }
     std::future::pending().await
 }

@@ -29,6 +29,15 @@ pub struct NodeInfo {
     pub log: PathBuf,
 }
 
+impl NodeInfo {
+    /// The code that the node has last written to its log, for `quorate vouch` or `quorate cluster salvage`.
+    pub fn last_code(&self) -> Option<String> {
+        let log = std::fs::read(&self.log).ok()?;
+        let log = String::from_utf8_lossy(&log);
+        Some(log.rsplit_once("add --code ")?.1.chars().take_while(char::is_ascii_hexdigit).collect())
+    }
+}
+
 /// What the demo has done to a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]

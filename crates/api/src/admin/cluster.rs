@@ -87,12 +87,15 @@ pub async fn damage(State(node): State<Arc<Node>>) -> Json<Damage> {
 pub async fn salvage(
     State(node): State<Arc<Node>>,
     caller: Option<Extension<Pass>>,
-    Query(Consent { keep_tokens }): Query<Consent>,
-    Json(shards): Json<Vec<u16>>,
+    Query(Consent { keep_tokens, code }): Query<Consent>,
+    Json(mut shards): Json<Vec<u16>>,
 ) -> Result<Json<Vec<LostShard>>, Refusal> {
     if let Some(Extension(pass)) = caller {
-        let doubtful = pool_revocations(&pass).await;
-        if !keep_tokens && !doubtful.is_empty() && may_have_lost_revocations(&node).await {
+        let (doubtful, damage) = (pool_revocations(&pass).await, node.membership().damage().await);
+        // A loss that shows only after this look must not get past the checks below.
+        shards.retain(|&shard| damage.lost.iter().any(|lost| lost.shard == shard));
+        let is_total = is_total(&node, &damage);
+        if is_total && !keep_tokens && !doubtful.is_empty() {
             let why = format!(
                 "only the lost disks may have known that one of these tokens was revoked, and it would work again: {}. Revoke \
                  those that must not, and then add --keep-tokens. Nothing was salvaged.",
@@ -100,13 +103,24 @@ pub async fn salvage(
             );
             return Err((StatusCode::CONFLICT, why));
         }
+        if is_total && !pass.has_code(code.as_deref(), "salvage the cluster") {
+            let why = format!(
+                "every shard is lost, so {0} cannot tell whether your token has been revoked. Nothing was salvaged. It has just \
+                 written a code to its log: repeat the command at {0} with --code",
+                node.config().name
+            );
+            return Err((StatusCode::PRECONDITION_REQUIRED, why));
+        }
     }
     node.membership().salvage(&shards).await.map(Json).map_err(refusal)
 }
 
 /// A revocation is final only once a majority of every shard has it, so any shard that is left still has it.
 pub async fn may_have_lost_revocations(node: &Node) -> bool {
-    let damage = node.membership().damage().await;
+    is_total(node, &node.membership().damage().await)
+}
+
+fn is_total(node: &Node, damage: &Damage) -> bool {
     !damage.lost.is_empty() && damage.lost.len() + damage.waiting.len() >= node.map().shards().count()
 }
 
@@ -114,6 +128,8 @@ pub async fn may_have_lost_revocations(node: &Node) -> bool {
 pub struct Consent {
     #[serde(default)]
     keep_tokens: bool,
+    /// What [`Pass::has_code`] asks for.
+    code: Option<String>,
 }
 
 /// Gives every node the revocations that any has, since the nodes of a salvaged shard confirm each other's books. Returns the

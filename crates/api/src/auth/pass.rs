@@ -87,13 +87,17 @@ impl Pass {
     /// Whether the caller may vouch for this node's disk. Nodes that all missed a revocation look just like nodes
     /// that have rebooted, so without a confirmed book the caller must also show a code from the node's log.
     pub fn may_vouch(&self, code: Option<&str>) -> bool {
+        (self.keeper.is_confirmed() && self.recheck().is_ok()) || self.has_code(code, "vouch for this disk")
+    }
+
+    /// Whether the caller has shown the code that proves access to this machine. If not, the code is written to the node's log.
+    pub fn has_code(&self, code: Option<&str>, wish: &str) -> bool {
         let expected = &self.keeper.machine_code;
         let has_code = code.is_some_and(|code| Hash::of(code.as_bytes()) == Hash::of(expected.as_bytes()));
-        if has_code || (self.keeper.is_confirmed() && self.recheck().is_ok()) {
-            return true;
+        if !has_code {
+            tracing::warn!("somebody has asked to {wish}. If that was you, add --code {expected}");
         }
-        tracing::warn!("somebody has asked to vouch for this disk. If that was you, add --code {expected}");
-        false
+        has_code
     }
 
     /// Checks the token for a read, which needs an upheld book. A token can be made to do without for snapshot reads.

@@ -24,6 +24,9 @@ pub struct Args {
     /// Go on honouring all tokens that `quorate token list` shows as good, although a revocation may be among those writes
     #[arg(long)]
     keep_tokens: bool,
+    /// The code from the node's log, which a node that takes tokens asks for when every shard is lost
+    #[arg(long)]
+    code: Option<String>,
 }
 
 pub fn run(args: &Args, client: &Client, no_wait: bool, json: bool) -> Result<()> {
@@ -45,8 +48,9 @@ pub fn run(args: &Args, client: &Client, no_wait: bool, json: bool) -> Result<()
     }
     // Only the shards that were described are named, so a loss that has come since is not accepted.
     let described: Vec<u16> = damage.lost.iter().map(|lost| lost.shard).collect();
+    let code = args.code.as_ref().map(|code| format!("&code={code}")).unwrap_or_default();
     let salvaged: Vec<LostShard> =
-        client.post(&format!("{PATH}?keep_tokens={}", args.keep_tokens), &described)?;
+        client.post(&format!("{PATH}?keep_tokens={}{code}", args.keep_tokens), &described)?;
     let shards: Vec<u16> = salvaged.iter().map(|lost| lost.shard).collect();
     remark!("Salvaging {}.", numbers(&shards));
     if !no_wait {

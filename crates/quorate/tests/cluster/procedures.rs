@@ -161,6 +161,12 @@ impl Keeping {
         leaked
     }
 
+    async fn salvage(&self) {
+        self.refusal(&format!("{SALVAGE} --keep-tokens"), "--code").await;
+        let code = self.rig.node(EuEast).last_code().unwrap();
+        self.insist(&format!("{SALVAGE} --keep-tokens --code {code}")).await;
+    }
+
     async fn await_loss(&self) {
         let is_lost =
             async || self.insist("cluster salvage --via eu-east").await.contains("Lost: shards 0-7");
@@ -240,9 +246,7 @@ async fn vouching_keeps_everything() {
     let mut it = Keeping::start(|_| {}).await;
     it.reboot_beside_a_dark_europe().await;
     it.refusal("vouch us-west-1", "--code").await;
-    let log = fs::read_to_string(&it.rig.node(UsWest).log).unwrap();
-    let line = log.lines().rfind(|line| line.contains("code")).unwrap();
-    let code = line.split(|it: char| !it.is_ascii_hexdigit()).find(|word| word.len() == 32).unwrap();
+    let code = it.rig.node(UsWest).last_code().unwrap();
     it.insist(&format!("vouch us-west-1 --code {code}")).await;
     it.check().await;
 }
@@ -273,15 +277,15 @@ async fn restoring_three_damaged_stores_keeps_everything() {
     it.check().await;
 }
 
+/// Bug 4970.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 4970:")]
-async fn known_issue_4970_a_revoked_token_cannot_order_a_salvage() {
+async fn a_token_whose_revocation_is_lost_cannot_order_a_salvage() {
     let mut it = Keeping::start(|_| {}).await;
     let leaked = it.lose_a_revocation("admin").await;
-    let order = format!("{SALVAGE} --keep-tokens --no-wait --token {leaked}");
-    let is_obeyed = crate::open::ever(async |_| it.rig.try_command(&order).status.success()).await;
-    drop(it);
-    assert!(!is_obeyed, "known issue 4970: it is obeyed");
+    for guess in ["", "--code=", "--code 0123456789abcdef0123456789abcdef"] {
+        it.refusal(&format!("{SALVAGE} --keep-tokens --no-wait --token {leaked} {guess}"), "--code").await;
+    }
+    it.await_loss().await;
 }
 
 /// Bugs 3104 and 4970.
@@ -295,7 +299,7 @@ async fn a_salvage_of_three_lost_disks_brings_no_revoked_token_back() {
     assert!(it.refusal(SALVAGE, "--keep-tokens").await.contains(&id));
     it.refusal("token create heir --access read --all-projects --via eu-east", "No token can be made").await;
     it.insist(&format!("token revoke {id} --via eu-east")).await;
-    it.insist(&format!("{SALVAGE} --keep-tokens")).await;
+    it.salvage().await;
     it.check().await;
 }
 
@@ -306,7 +310,7 @@ async fn a_salvage_of_copies_of_a_whole_cluster_keeps_everything() {
     Region::ALL.into_iter().for_each(|region| it.copy_folder(region));
     to_nodes(&it.rig, &Region::ALL, START).await;
     it.await_loss().await;
-    it.insist(&format!("{SALVAGE} --keep-tokens")).await;
+    it.salvage().await;
     it.check().await;
 }
 
