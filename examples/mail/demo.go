@@ -47,6 +47,9 @@ func demo(quorate string, flags []string, smtpPort, imapPort int) error {
 		if lock(old) != nil {
 			return fmt.Errorf("a mail demo is running in %s already", dir)
 		}
+		if _, err := os.Stat(filepath.Join(dir, "demo.json")); err != nil {
+			return fmt.Errorf("%s is no demo's folder, and a demo would take its mail.json. Choose another --dir", dir)
+		}
 		os.Remove(path)
 	}
 
@@ -134,7 +137,7 @@ func runServers(ctx context.Context, gateways []gateway, path string, smtpPort, 
 		fmt.Printf("  %-11s SMTP %s   IMAP %s\n", s.Region, s.SMTP, s.IMAP)
 	}
 
-	file, err := os.Create(path + ".new")
+	file, err := os.CreateTemp(dir, "mail.json-")
 	if err != nil {
 		return err
 	}

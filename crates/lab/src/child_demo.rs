@@ -29,13 +29,16 @@ impl ChildDemo {
         let dir = std::path::absolute(&options.dir)?;
         let (log, listing) = (dir.join("demo.log"), dir.join("cluster.json"));
         fs::create_dir_all(&dir).with_context(|| format!("cannot make {}", dir.display()))?;
-        // A demo that was killed has left its list of nodes behind.
-        let _ = fs::remove_file(&listing);
+        // A demo that was killed has left its list of nodes behind. In any other folder that file is a user's, and the demo refuses.
+        if dir.join("demo.json").exists() {
+            let _ = fs::remove_file(&listing);
+        }
+        let listing_is_users = listing.exists();
         let child = process::spawn(Command::new(binary).arg("demo").args(flags(options)), &log);
         let child = child.with_context(|| format!("cannot run {}", binary.display()))?;
         let mut demo = ChildDemo { cluster: Cluster { dir }, child };
         // The demo itself gives up on nodes that do not become ready.
-        while !listing.exists() {
+        while listing_is_users || !listing.exists() {
             if let Some(status) = demo.child.try_wait()? {
                 let said = fs::read_to_string(&log).unwrap_or_default();
                 bail!("`{} demo` has ended ({status}): {}", binary.display(), said.trim_end());

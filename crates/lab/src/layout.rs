@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::wan::Subnet;
-use crate::{DemoOptions, GatewayInfo, NodeInfo, NodeState, Region, Served, ports};
+use crate::{DemoOptions, GatewayInfo, NodeInfo, NodeState, Region, Served, ports, secrets};
 
 const FORMAT: u32 = 1;
 const DEFAULT_PORT: u16 = 8081;
@@ -32,6 +32,9 @@ pub struct Saved {
     pub founders: usize,
     /// From then on the demo no longer runs `quorate cluster create` when it starts.
     pub has_been_ready: bool,
+    /// What the demo itself has last written to `index.yaml`. A file with anything else in it is the user's.
+    #[serde(default)]
+    own_indexes: Option<String>,
 }
 
 pub struct Layout {
@@ -61,18 +64,21 @@ impl Layout {
         ensure!(lock.try_lock().is_ok(), "a demo is already running in {}", dir.display());
 
         let saved = Saved::load(&dir.join("demo.json"))?;
-        let is_given = |name: &str| {
-            name == "index.yaml" && indexes.is_some() && indexes == fs::read_to_string(dir.join(name)).ok()
-        };
-        let is_in_the_way =
-            |&name: &&str| saved.is_none() && dir.join(name).symlink_metadata().is_ok() && !is_given(name);
-        if let Some(name) = ["index.yaml", "cluster.json", "restore.json"].into_iter().find(is_in_the_way) {
+        let is_new = saved.is_none();
+        let mut saved = saved.unwrap_or_else(|| Saved::new(options));
+        let is_restored = options.seed.is_some() || dir.join("restore.json").exists();
+        let wanted = indexes.as_deref().unwrap_or(if is_restored { "indexes: []\n" } else { MAIL_INDEXES });
+        let found = fs::read_to_string(dir.join("index.yaml")).ok();
+        let (has_wanted, has_own) =
+            (found.as_deref() == Some(wanted), found.is_some() && found == saved.own_indexes);
+        let mut taken = if is_new { saved.names_to_take(options.secure) } else { Vec::new() };
+        taken.extend((!saved.has_been_ready && !has_wanted && !has_own).then(|| "index.yaml".into()));
+        if let Some(name) = taken.into_iter().find(|name| dir.join(name).symlink_metadata().is_ok()) {
             bail!(
-                "{} is no demo's folder, and a demo would take its {name}. Choose another --dir",
+                "{} has files of your own, and a demo would take its {name}. Move that away, or choose another --dir",
                 dir.display()
             );
         }
-        let mut saved = saved.unwrap_or_else(|| Saved::new(options));
         saved.check_against(options, &dir)?;
         ensure!(
             options.seed.is_none() || !saved.has_been_ready,
@@ -86,14 +92,19 @@ impl Layout {
         if saved.first_peer_port == 0 {
             saved.first_peer_port = saved.first_port;
         }
+        let writes_indexes = !saved.has_been_ready && !has_wanted;
+        if writes_indexes {
+            saved.own_indexes = Some(wanted.to_owned());
+        }
         let layout = Self { dir, saved, gateways, _lock: lock, _ports: claim };
         layout.withdraw();
         if !layout.saved.has_been_ready {
             // This comes first, since it shows whose the other files are.
             layout.save()?;
             options.seed.as_ref().map(|seed| layout.save_seed(seed)).transpose()?;
-            let usual = if layout.seed().exists() { "indexes: []\n" } else { MAIL_INDEXES };
-            fs::write(layout.indexes(), indexes.as_deref().unwrap_or(usual))?;
+            if writes_indexes {
+                quorate_transport::replace_text(&layout.indexes(), wanted, 0o666, false)?;
+            }
         } else if indexes.is_some() && indexes != fs::read_to_string(layout.indexes()).ok() {
             bail!(
                 "this demo was created with other indexes. Start it without --indexes, and use `quorate index`"
@@ -163,8 +174,7 @@ impl Layout {
     /// The node as it is before it starts.
     pub fn node(&self, index: usize) -> NodeInfo {
         let Saved { regions, subnet, first_peer_port, .. } = &self.saved;
-        let region = regions[index];
-        let name = format!("{region}-{}", regions[..=index].iter().filter(|&&other| other == region).count());
+        let (region, name) = (regions[index], self.saved.name_of(index));
         let home = self.dir.join(&name);
         NodeInfo {
             name,
@@ -225,6 +235,19 @@ impl Saved {
         Ok(())
     }
 
+    fn name_of(&self, index: usize) -> String {
+        let region = self.regions[index];
+        format!("{region}-{}", self.regions[..=index].iter().filter(|&&other| other == region).count())
+    }
+
+    /// What a new demo would overwrite, delete or take for its own in its folder, beside `index.yaml`.
+    fn names_to_take(&self, is_secure: bool) -> Vec<String> {
+        let secrets = [secrets::HASH, secrets::CERTS].into_iter().filter(|_| is_secure);
+        let files =
+            ["cluster.json", "restore.json", "control.sock"].into_iter().chain(secrets).map(String::from);
+        files.chain((0..self.founders).map(|index| format!("{}/node.toml", self.name_of(index)))).collect()
+    }
+
     fn new(options: &DemoOptions) -> Self {
         let per_region = options.nodes_per_region.unwrap_or(1);
         let regions = &Region::SEVEN[..options.regions.unwrap_or(Region::ALL.len())];
@@ -240,6 +263,7 @@ impl Saved {
             regions: regions.iter().copied().cycle().take(founders).collect(),
             founders,
             has_been_ready: false,
+            own_indexes: None,
         }
     }
 
@@ -284,13 +308,6 @@ pub fn write_secret(path: &Path, text: &str) -> std::io::Result<()> {
 
 /// A reader sees the old file or the new one, never a part.
 fn replace(path: &Path, value: &impl Serialize, durably: bool) -> Result<()> {
-    let draft = path.with_extension("new");
-    let write = || {
-        fs::write(&draft, serde_json::to_string_pretty(value)? + "\n")?;
-        if durably {
-            File::open(&draft)?.sync_all()?;
-        }
-        fs::rename(&draft, path)
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
+    quorate_transport::replace_text(path, &(serde_json::to_string_pretty(value)? + "\n"), 0o666, durably)
+        .with_context(|| format!("cannot write {}", path.display()))
 }

@@ -11,8 +11,8 @@ use serde::Deserialize;
 use toml::{Table, toml};
 
 pub const TOKEN: &str = "root.token";
-const HASH: &str = "root.hash";
-const CERTS: &str = "certs";
+pub const HASH: &str = "root.hash";
+pub const CERTS: &str = "certs";
 
 /// What a client of a secure demo needs.
 pub struct Credentials {

@@ -176,8 +176,20 @@ fn probe(dir: &Path) -> io::Result<()> {
     if space(dir)?.free < ROOM {
         return Err(io::ErrorKind::StorageFull.into());
     }
-    let path = dir.join("probe");
-    let written =
-        std::fs::File::create(&path).and_then(|mut file| file.write_all(&[0; 4096]).and(file.sync_all()));
-    std::fs::remove_file(path).and(written)
+    // The folder may be a user's, so the file has no name.
+    let mut file = tempfile::tempfile_in(dir)?;
+    file.write_all(&[0; 4096]).and(file.sync_all())
+}
+
+#[cfg(test)]
+mod tests {
+    /// Bug 6006.
+    #[test]
+    fn a_probe_leaves_its_folder_as_it_was() {
+        let dir = tempfile::tempdir().unwrap();
+        std::fs::write(dir.path().join("probe"), "mine").unwrap();
+        super::probe(dir.path()).unwrap();
+        assert_eq!(std::fs::read_to_string(dir.path().join("probe")).unwrap(), "mine");
+        assert_eq!(dir.path().read_dir().unwrap().count(), 1);
+    }
 }

@@ -17,7 +17,7 @@ use super::tls::{check_issuer, check_owner, cluster_subject, node_subject};
 use crate::TlsFiles;
 use crate::check_name;
 use crate::pem;
-use crate::read_text;
+use crate::{read_text, replace_text};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -137,8 +137,8 @@ fn issue(
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         certificate = params.signed_by(&key, &issuer).map_err(io::Error::other)?;
     }
-    replace(&files.key, &key.serialize_pem(), 0o600)?;
-    replace(&files.cert, &certificate.pem(), 0o644)?;
+    replace_text(&files.key, &key.serialize_pem(), 0o600, true)?;
+    replace_text(&files.cert, &certificate.pem(), 0o644, true)?;
     Ok(files)
 }
 
@@ -200,13 +200,4 @@ fn authority_params(cluster: &str) -> CertificateParams {
 /// Handshakes run on the thread that serves the links. With the library's default, P-384, each takes milliseconds.
 fn new_key() -> io::Result<KeyPair> {
     KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).map_err(io::Error::other)
-}
-
-/// A running node never sees half of a file.
-fn replace(path: &Path, text: &str, mode: u32) -> io::Result<()> {
-    let draft = path.with_added_extension("new");
-    let mut file = fs::File::options().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
-    file.write_all(text.as_bytes())?;
-    file.sync_all()?;
-    fs::rename(draft, path)
 }

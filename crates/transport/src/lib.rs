@@ -43,7 +43,7 @@ pub use pem::{parse_certificates, parse_private_key};
 pub use readings::{Reading, Readings};
 pub use resolver::connect_to;
 pub use socket::{Backlog, Parting, connect, read_age, read_backlog, read_parting, read_path, read_silence};
-pub use text::{clean_token, read_text};
+pub use text::{clean_token, read_text, replace_text};
 pub use tls::{check_certificate, client_trusting};
 pub use uptime::{
     boot_clock, clock_name, deadline_by_boot_clock, is_witness, make_up_for, micros_since_1970,

@@ -156,14 +156,33 @@ async fn a_failed_start_is_explained_and_does_not_spoil_the_folder() {
     assert!(refusal(&["--nodes-per-region", "2"]).contains("created with"));
 }
 
-/// Bug 5381.
+async fn refusal(options: &quorate_lab::DemoOptions) -> String {
+    quorate_lab::ChildDemo::start(BINARY.as_ref(), options).await.err().expect("it has started").to_string()
+}
+
+/// Bugs 5381 and 6002.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_demo_overwrites_no_file_of_a_folder_that_is_not_its_own() {
+    for name in ["index.yaml", "cluster.json", "control.sock", "root.hash", "us-east-1/node.toml"] {
+        let dir = tempfile::tempdir().unwrap();
+        let (file, mut options) = (dir.path().join(name), quorate_lab::DemoOptions::new(dir.path()));
+        std::fs::create_dir_all(file.parent().unwrap()).unwrap();
+        std::fs::write(&file, "indexes: [] # mine").unwrap();
+        (options.shards, options.secure) = (Some(4), true);
+        assert!(refusal(&options).await.contains(&format!("would take its {name}")));
+        assert_eq!(std::fs::read_to_string(&file).unwrap(), "indexes: [] # mine");
+    }
+}
+
+/// Bug 6002.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_index_file_of_a_failed_start_stays_the_users() {
     let dir = tempfile::tempdir().unwrap();
     let (file, mut options) = (dir.path().join("index.yaml"), quorate_lab::DemoOptions::new(dir.path()));
-    std::fs::write(&file, "indexes: [] # mine").unwrap();
-    options.shards = Some(4);
-    let demo = quorate_lab::ChildDemo::start(crate::rig::BINARY.as_ref(), &options).await;
-    assert_eq!(std::fs::read_to_string(&file).unwrap(), "indexes: [] # mine");
-    assert!(demo.is_err_and(|why| why.to_string().contains("would take its index.yaml")));
+    std::fs::write(&file, "indexes: [{knid: Order}]").unwrap();
+    (options.shards, options.indexes) = (Some(4), Some(file.clone()));
+    assert!(!refusal(&options).await.contains("would take"));
+    options.indexes = None;
+    assert!(refusal(&options).await.contains("would take its index.yaml"));
+    assert_eq!(std::fs::read_to_string(&file).unwrap(), "indexes: [{knid: Order}]");
 }
