@@ -1,8 +1,9 @@
-#   docker build --build-arg QUORATE_COMMIT=$(git rev-parse --short=12 HEAD) -t quorate .
+#   docker build --build-arg QUORATE_COMMIT=$(git rev-parse --short=12 HEAD) --build-arg QUORATE_COMMITS=$(git rev-list --count HEAD) -t quorate .
 FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY . .
 ARG QUORATE_COMMIT
+ARG QUORATE_COMMITS
 RUN make build
 
 FROM debian:bookworm-slim

@@ -1,12 +1,25 @@
-//! Gives `--version` the commit. A build from sources without `.git` can name it in `QUORATE_COMMIT`.
+//! Gives `--version` the commit, and the count of commits that lead to it. A build from sources without `.git`, or from a
+//! shallow clone, can name them in `QUORATE_COMMIT` and `QUORATE_COMMITS`. Otherwise its count is 0.
 
 use std::path::Path;
 use std::process::Command;
 
 fn main() {
     println!("cargo::rerun-if-env-changed=QUORATE_COMMIT");
-    let commit = std::env::var("QUORATE_COMMIT").ok().or_else(checked_out).unwrap_or("unknown commit".into());
-    println!("cargo::rustc-env=QUORATE_VERSION={} ({commit})", env!("CARGO_PKG_VERSION"));
+    println!("cargo::rerun-if-env-changed=QUORATE_COMMITS");
+    // Docker passes an argument that was not given as an empty one.
+    let (given, own) = (|name| std::env::var(name).ok().filter(|it| !it.is_empty()), checked_out());
+    let count = given("QUORATE_COMMITS").or_else(|| own.as_ref().and_then(|_| count_commits()));
+    let count: u32 = count.map_or(0, |it| it.parse().expect("QUORATE_COMMITS must be a whole number"));
+    let commit = given("QUORATE_COMMIT").or(own).unwrap_or("unknown commit".into());
+    println!("cargo::rustc-env=QUORATE_BUILT_COMMIT={commit}");
+    println!("cargo::rustc-env=QUORATE_BUILT_COMMITS={count}");
+}
+
+/// A shallow clone would count too few.
+fn count_commits() -> Option<String> {
+    git(&["rev-parse", "--is-shallow-repository"]).filter(|answer| answer == "false")?;
+    git(&["rev-list", "--count", "HEAD"])
 }
 
 fn checked_out() -> Option<String> {

@@ -18,4 +18,5 @@ mod tls;
 mod transaction;
 
 pub use auth::{Protection, Security};
+pub use metrics::name_release;
 pub use server::{explain_wait, serve};

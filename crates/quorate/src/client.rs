@@ -105,7 +105,7 @@ impl Target {
         };
         let agent = Agent::config_builder()
             .proxy(None)
-            .user_agent(concat!("quorate-command/", env!("CARGO_PKG_VERSION")))
+            .user_agent(format!("quorate-command/{}", crate::release::number()))
             .max_idle_connections(IDLE_CONNECTIONS)
             .max_idle_connections_per_host(IDLE_CONNECTIONS)
             .http_status_as_error(false)

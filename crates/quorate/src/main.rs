@@ -15,6 +15,7 @@ mod gateway;
 mod node;
 mod operator;
 mod output;
+mod release;
 mod serve;
 mod token;
 
@@ -29,7 +30,7 @@ use tokio::signal::unix::{SignalKind, signal};
 /// Quorate keeps each entity group in 3, 5 or 7 regions and speaks the Cloud Datastore v1 API.
 /// `quorate serve` runs a single node, and `quorate demo` a whole cluster on this machine.
 #[derive(Parser)]
-#[command(name = "quorate", version = env!("QUORATE_VERSION"), max_term_width = 110)]
+#[command(name = "quorate", version = release::described(), max_term_width = 110)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -69,6 +70,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    quorate_api::name_release(release::number());
     let (mut code, given) =
         (ExitCode::SUCCESS, Cli::command().mut_subcommand("cluster", cluster::tidy_help).get_matches());
     let result = match Cli::from_arg_matches(&given).unwrap_or_else(|error| error.exit()).command {

@@ -4,7 +4,7 @@
 //! Histograms live in the process's registry. All else is read off the node when it is scraped.
 
 use std::fmt::Write;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::extract::State;
@@ -15,6 +15,13 @@ use quorate_node::Node;
 pub use quorate_port::metrics::{BUCKETS_MS, Calls, Stopwatch, note_warm_read};
 use quorate_protocol::{LinkReport, RegionId, ReplicaReport, ReplicaStatus, Report};
 use quorate_storage::DamageReport;
+
+static RELEASE: OnceLock<&str> = OnceLock::new();
+
+/// Gives the metric `quorate_info` the program's version, which only the last crate of a build knows.
+pub fn name_release(version: &'static str) {
+    RELEASE.get_or_init(|| version);
+}
 
 pub async fn scrape(
     State(node): State<Arc<Node>>,
@@ -47,7 +54,7 @@ struct Page(String);
 
 impl Page {
     async fn node(&mut self, node: &Node) {
-        let version = [(env!("CARGO_PKG_VERSION"), 1)];
+        let version = [(RELEASE.get().copied().unwrap_or_default(), 1)];
         self.by("info", "Always 1.", "version", version);
         self.one("ready", "1 if /readyz succeeds.", u8::from(node.membership().readiness().await.is_ok()));
         let (in_progress, waiting) = node.count_requests(Class::Call).await;

@@ -231,3 +231,16 @@ fn a_status_that_waits_says_why() {
     waiting.kill().and_then(|()| waiting.wait()).unwrap();
     assert!(said.starts_with("still waiting: cannot read missing.pem"), "{said}");
 }
+
+/// Bug 6404.
+#[test]
+fn the_version_rises_with_the_format_and_with_every_commit() {
+    let said = |command: &mut Command| Some(String::from_utf8(command.output().ok()?.stdout).unwrap());
+    let printed = said(Command::new(BINARY).arg("--version")).unwrap();
+    let format = format!("quorate 0.{}.", quorate_protocol::version::supported().end());
+    let (count, commit) = printed.strip_prefix(&format).expect(&printed).split_once(" (").unwrap();
+    let git = |words: &[&str]| said(Command::new("git").args(words)).unwrap_or_default();
+    let counted = git(&["rev-list", "--count", commit.trim_end().trim_end_matches(')')]);
+    let is_whole = git(&["rev-parse", "--is-shallow-repository"]).trim() == "false" && !counted.is_empty();
+    assert!(count.parse::<u32>().is_ok() && (!is_whole || count == counted.trim()), "{printed}");
+}
