@@ -8,6 +8,15 @@ use quorate_storage::{DiskCheck, Error, Reach, check_disk};
 use crate::bad_blocks::{LARGE, OFTEN, Pair, SMALL, USERS, flip, length};
 use crate::fixture::{eventually, files, group, tables_of};
 
+/// A compaction would replace a bad table with what the cache has.
+fn await_compactions(pair: &Pair) {
+    eventually("the tables have settled", || {
+        let before = files(pair.own.path(), "sst");
+        std::thread::sleep(2 * OFTEN);
+        before == files(pair.own.path(), "sst")
+    });
+}
+
 /// A store in which clients have read everything, and one of whose files has then gone bad at `place`.
 fn spoiled_beneath_the_cache(kind: &str, place: fn(u64) -> u64) -> (Pair, PathBuf) {
     let (count, size) = match kind {
@@ -15,7 +24,9 @@ fn spoiled_beneath_the_cache(kind: &str, place: fn(u64) -> u64) -> (Pair, PathBu
         "rows" => (8, SMALL),
         _ => (1, 10),
     };
-    let pair = Pair::with_messages(count, size);
+    let pair = Pair::with_messages(count, size).restart().restart();
+    await_compactions(&pair);
+    // The newest table of promises then has nothing that a load does not read.
     let promise = |user| {
         Record::AcceptorState(
             group(user),
@@ -23,13 +34,8 @@ fn spoiled_beneath_the_cache(kind: &str, place: fn(u64) -> u64) -> (Pair, PathBu
         )
     };
     pair.own.write(1, (1..=USERS).map(promise).collect());
-    let pair = pair.restart().restart();
-    // A start is followed by compactions, which would replace a bad table with what the cache has.
-    eventually("the tables have settled", || {
-        let before = files(pair.own.path(), "sst");
-        std::thread::sleep(2 * OFTEN);
-        before == files(pair.own.path(), "sst")
-    });
+    pair.own.store.checkpoint().unwrap();
+    await_compactions(&pair);
     (1..=USERS).for_each(|user| assert_eq!(pair.own.checksum(user), pair.peer.checksum(user)));
     (1..=USERS).for_each(|user| drop(pair.own.store.load(group(user)).unwrap()));
     let dir = pair.own.path();
