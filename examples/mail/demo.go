@@ -137,7 +137,7 @@ func runServers(ctx context.Context, gateways []gateway, path string, smtpPort, 
 		fmt.Printf("  %-11s SMTP %s   IMAP %s\n", s.Region, s.SMTP, s.IMAP)
 	}
 
-	file, err := os.CreateTemp(dir, "mail.json-")
+	file, err := os.CreateTemp(filepath.Dir(path), "mail.json-")
 	if err != nil {
 		return err
 	}
