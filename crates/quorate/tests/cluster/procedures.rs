@@ -282,8 +282,8 @@ async fn restoring_three_damaged_stores_keeps_everything() {
 async fn a_token_whose_revocation_is_lost_cannot_order_a_salvage() {
     let mut it = Keeping::start(|_| {}).await;
     let leaked = it.lose_a_revocation("admin").await;
-    for guess in ["", "--code=", "--code 0123456789abcdef0123456789abcdef"] {
-        it.refusal(&format!("{SALVAGE} --keep-tokens --no-wait --token {leaked} {guess}"), "--code").await;
+    for guess in ["", " --code=", " --code 0123456789abcdef0123456789abcdef"] {
+        it.refusal(&format!("{SALVAGE} --keep-tokens --no-wait --token {leaked}{guess}"), "--code").await;
     }
     it.await_loss().await;
 }
