@@ -159,13 +159,16 @@ const (
 )
 
 // readBodies returns the first need bytes of one or more of the first messages, since a call for
-// each would be slow. A body is empty if any of it has been deleted.
+// each would be slow. A body is empty if its message or any of its chunks has been deleted.
 func (a account) readBodies(messages []*entry, need int) (bodies [][]byte, err error) {
 	var keys []*datastore.Key
 	var counts []int
 	for size := 0; len(counts) < len(messages) && size < readAhead; {
 		m := messages[len(counts)]
 		own := m.chunkKeys(need)
+		if m.gone {
+			own = nil
+		}
 		keys, counts, size = append(keys, own...), append(counts, len(own)), size+min(need, m.Size)
 	}
 	if len(keys) == 1 && !messages[0].gone {

@@ -101,25 +101,28 @@ func TestALoginDeletesWhatAnOldUploadHasLeft(t *testing.T) {
 
 // Bug 5263. An import has yet to write a copy when the original is expunged, or when a sweep finds its leftover old enough.
 func TestTheBytesOfACopyThatIsBeingImportedAreSpared(t *testing.T) {
-	for _, wasExpungedLongAgo := range []bool{false, true} {
-		address, c := withNotes(t, 1)
-		a := db.account(address)
-		archive := must(a.create("Archive"))
-		c.has("COPY 1 Archive", "t OK")
-		c.is(`STORE 1 +FLAGS.SILENT (\Deleted)`)
-		copied := must(a.changesSince(archive, 0)).written[0]
-		must(0, db.client.Delete(t.Context(), copied.Key))
-		c.is("CLOSE")
-		now := time.Now()
-		if wasExpungedLongAgo {
-			now = time.UnixMicro(must(a.version()) + 1).Add(longestImport)
-			must(db.client.Put(t.Context(), copied.chunkKeys(everything)[0], &chunk{[]byte(note)}))
-		}
-		must(0, a.sweep(now))
-		must(db.client.Put(t.Context(), copied.Key, copied))
-		must(0, a.sweep(afterAnyImport()))
-		if len(must(a.open("Archive")).entries) != 1 {
-			t.Error("the copy is hidden. The original was expunged long ago:", wasExpungedLongAgo)
-		}
+	t.Run("an expunge", func(t *testing.T) { removeDuringImport(t, false) })
+	t.Run("a sweep", func(t *testing.T) { removeDuringImport(t, true) })
+}
+
+func removeDuringImport(t *testing.T, wasExpungedLongAgo bool) {
+	address, c := withNotes(t, 1)
+	a := db.account(address)
+	archive := must(a.create("Archive"))
+	c.has("COPY 1 Archive", "t OK")
+	c.is(`STORE 1 +FLAGS.SILENT (\Deleted)`)
+	copied := must(a.changesSince(archive, 0)).written[0]
+	must(0, db.client.Delete(t.Context(), copied.Key))
+	c.is("CLOSE")
+	now := time.Now()
+	if wasExpungedLongAgo {
+		now = time.UnixMicro(must(a.version()) + 1).Add(longestImport)
+		must(db.client.Put(t.Context(), copied.chunkKeys(everything)[0], &chunk{[]byte(note)}))
+	}
+	must(0, a.sweep(now))
+	must(db.client.Put(t.Context(), copied.Key, copied))
+	must(0, a.sweep(afterAnyImport()))
+	if len(must(a.open("Archive")).entries) != 1 {
+		t.Error("the copy is hidden")
 	}
 }
