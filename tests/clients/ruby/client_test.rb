@@ -117,6 +117,25 @@ class ClientTest < Minitest::Test
     end
   end
 
+  # Bug 6401.
+  def test_a_transaction_loses_no_update_after_a_query_of_several_batches
+    fill 1500
+    assert_raises Google::Cloud::Datastore::TransactionError do
+      @client.transaction do |run|
+        last = run.run(messages).all.to_a.last
+        @client.save counter(last.key, 1000)
+        run.save counter(last.key, last["n"] + 1)
+      end
+    end
+    assert_equal 1000, @client.find(message_key(1500))["n"]
+  end
+
+  # Bug 6405.
+  def test_an_offset_of_several_batches_is_skipped_once
+    fill 11_000
+    assert_equal (10_501..11_000).to_a, @client.run(messages.offset(10_500)).all.map { |it| it.key.id }
+  end
+
   private
 
   def connect(host) = Google::Cloud::Datastore.new(project_id: "demo", emulator_host: host)

@@ -20,8 +20,8 @@ use quorate_entity::{pb, put_bytes};
 use tonic::{Code, Status};
 
 /// The number of `keys` in a lookup, and of `deferred` in its reply.
-const KEYS_FIELD: u32 = 3;
-const OPTIONS_FIELD: u32 = 1;
+pub(super) const KEYS_FIELD: u32 = 3;
+pub(super) const OPTIONS_FIELD: u32 = 1;
 /// Those of `project_id` and `database_id`.
 const DATABASE_FIELDS: [u32; 2] = [8, 9];
 // The fields of a `Key`, and one of its partition.
@@ -30,7 +30,7 @@ const PATH_FIELD: u32 = 2;
 const NAMESPACE_FIELD: u32 = 4;
 
 /// Java asks for the rest only once its program has dealt with the first reply.
-const KEPT_FOR: Duration = Duration::from_secs(60);
+pub(super) const KEPT_FOR: Duration = Duration::from_secs(60);
 /// Beyond this, the oldest notes are dropped.
 const MAX_BYTES: usize = 16 << 20;
 /// What a note takes beside its content.
@@ -170,16 +170,20 @@ impl Lookup {
             Some(_) => return None,
             None => false,
         };
-        let mut hasher = AWAITED.hasher.build_hasher();
-        (self.library as u8, may_lag, DATABASE_FIELDS.map(|it| contents_of(&self.request, it).last()))
-            .hash(&mut hasher);
-        for key in contents_of(message, KEYS_FIELD) {
-            let partition = contents_of(key, PARTITION_FIELD).last().unwrap_or_default();
-            contents_of(partition, NAMESPACE_FIELD).last().unwrap_or_default().hash(&mut hasher);
-            contents_of(key, PATH_FIELD).for_each(|element| element.hash(&mut hasher));
-        }
-        Some(hasher.finish())
+        Some(hash_of_keys((self.library as u8, may_lag), &self.request, message))
     }
+}
+
+/// A hash of `context`, of a lookup's database, and of the keys in that `request` or the deferred ones in its reply.
+pub(super) fn hash_of_keys(context: impl Hash, request: &[u8], message: &[u8]) -> u64 {
+    let mut hasher = AWAITED.hasher.build_hasher();
+    (context, DATABASE_FIELDS.map(|it| contents_of(request, it).last())).hash(&mut hasher);
+    for key in contents_of(message, KEYS_FIELD) {
+        let partition = contents_of(key, PARTITION_FIELD).last().unwrap_or_default();
+        contents_of(partition, NAMESPACE_FIELD).last().unwrap_or_default().hash(&mut hasher);
+        contents_of(key, PATH_FIELD).for_each(|element| element.hash(&mut hasher));
+    }
+    hasher.finish()
 }
 
 async fn keep(list: u64, note: Bytes) {

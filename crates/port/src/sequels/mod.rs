@@ -3,6 +3,7 @@
 
 mod batches;
 mod deferred;
+mod strays;
 
 use tonic::Status;
 
@@ -14,9 +15,17 @@ pub async fn call<B: Backend>(backend: &B, mut call: Call<'_, PassOf<B>>) -> Res
     if call.method == Method::RunQuery && call.caller.library.habits().is_unexamined {
         return Box::pin(batches::call(backend, call)).await;
     }
+    let may_stray = call.method == Method::Lookup && call.caller.library.habits().is_unexamined;
+    let request = may_stray.then(|| call.request.clone());
+    if may_stray {
+        Box::pin(strays::refuse(backend, &call)).await?;
+    }
     let lookup = (call.method == Method::Lookup)
         .then(|| deferred::Lookup::begin(call.caller.library, &mut call.request));
     let answer = backend.call(call).await;
+    if let (Some(request), Ok(reply)) = (request, &answer) {
+        strays::note(&request, reply.bytes());
+    }
     match lookup {
         Some(lookup) => lookup.end(answer).await,
         None => answer,

@@ -6,7 +6,7 @@ use tonic::Code;
 use super::libraries::{GO, Library, PHP, RUBY, is_unfinished};
 use crate::build::{Op, filter, value};
 use crate::client::pb::read_options::{ConsistencyType, ReadConsistency};
-use crate::client::{Client, key, pb, upsert};
+use crate::client::{Client, key, pb, put_noise, upsert};
 use crate::open::all_of;
 use crate::serve::Server;
 
@@ -102,4 +102,31 @@ async fn a_batch_that_has_lost_its_consistency_mixes_no_two_states() {
     let first = ruby.batch(Some(how), of_the_box()).await.unwrap();
     client.commit(None, vec![upsert(item(1)), upsert(item(1400))]).await.unwrap();
     assert_eq!(ruby.follow(None, &of_the_box(), first).await.unwrap_err().code(), Code::Aborted);
+}
+
+/// Bug 5640. Ruby's library names the transaction only in a lookup's first two requests.
+#[tokio::test]
+async fn a_lookup_that_has_left_its_open_transaction_is_refused() {
+    let (server, client, _folder) = with_items(0).await;
+    for part in 1..=10 {
+        client.commit(None, vec![put_noise(1, part, 950_000)]).await.unwrap();
+    }
+    let ruby = Library(&server.address, RUBY);
+    for stays in [true, false] {
+        let transaction = client.begin().await.unwrap();
+        let within = || Some(ConsistencyType::Transaction(transaction.clone()));
+        let mut rest = Vec::from_iter((1..=10).map(|part| key(&[("Idle", 1), ("Part", part)])));
+        for _ in 0..2 {
+            rest = ruby.lookup(within(), rest).await.unwrap().deferred;
+        }
+        let outside =
+            async || ruby.lookup(None, rest.clone()).await.map(|it| it.found.len()).map_err(|it| it.code());
+        if stays {
+            ruby.lookup(within(), rest.clone()).await.unwrap();
+        } else {
+            assert_eq!(outside().await, Err(Code::InvalidArgument));
+            client.rollback(transaction.clone()).await.unwrap();
+        }
+        assert_eq!(outside().await, Ok(2));
+    }
 }
