@@ -48,7 +48,7 @@ A reply that defers keys ends with a note of the states that have been shown. Th
 ## What is left
 
 - A lookup is checked only if its next request reaches the same running gateway or node within a minute, with the same keys in the same order.
-- A new lookup of exactly those keys in that minute is taken for the sequel, and the real sequel is then unchecked. If a transaction has come between, Go's or Python's new lookup is refused, and that of Java, Node or ndb is shown the state before it.
+- A new lookup of exactly those keys in that minute is taken for the sequel, and the real sequel is then unchecked. If a transaction has come between, the new lookup is refused. At first, that of Java, Node or ndb was shown the state before it, which was [a stale current read](../bugs/bug-5700-a-get-is-taken-for-the-sequel-of-a-lookup.md).
 - Go, Python and Java appear to pass the deferred keys on with their unknown fields, so a key could carry the note. That would end both limits for them, and their refusals. Node encodes the keys anew, and ndb finds its futures by their bytes, so the port's memory would have to stay. It was not tried.
 
 ## A lone node

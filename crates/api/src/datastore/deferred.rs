@@ -152,10 +152,9 @@ impl Call<'_> {
         let Round(message, present) = round;
         drop(message);
         let round = self.read_again(reads, how, &present, &limits).await?;
-        // Where programs can ask for the deferred keys themselves, the request may be a new lookup, which must be current.
-        let may_go_on = how == Consistency::Snapshot || self.caller.library.habits().hides_cursors;
+        // Any program can name the deferred keys itself. So the request may be a new lookup, which must be current (bug 5700).
         let is_current = || round.1.iter().all(|(group, reply)| present[group].body == reply.body);
-        if may_go_on || is_current() { Ok(round) } else { Err(self.torn()) }
+        if how == Consistency::Snapshot || is_current() { Ok(round) } else { Err(self.torn()) }
     }
 
     /// Makes another reply of the groups that have `answers`. Those that have `limits` are shown at these times.

@@ -1,6 +1,7 @@
 //! Lookups, queries and aggregations. Their replies come encoded, and are only joined here.
 
 use bytes::Bytes;
+use quorate_call::Method;
 use quorate_call::errors;
 use quorate_call::message::{Message, splice};
 use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
@@ -52,8 +53,9 @@ impl Call<'_> {
             Wanted::Groups(reads) => reads,
             Wanted::Query(query) => return Box::pin(self.query_globally(*query, how)).await,
         };
+        // Only a lookup's notes are of other groups. A query's note holds the rest of its request.
         if reads.len() == 1
-            && self.notes.is_empty()
+            && (self.method != Method::Lookup || self.notes.is_empty())
             && let Some((group, read)) = reads.pop()
         {
             return Box::pin(self.read_alone(group, how, read)).await;

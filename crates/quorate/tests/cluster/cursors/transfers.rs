@@ -105,7 +105,7 @@ impl<'a> Begun<'a> {
 }
 
 /// Has a read of each sort meet these transactions after its first reply. Go's current reads must give the one result, and all that can
-/// go on at their time the other.
+/// go on at their time the other. Java's current lookups are refused where Go's are, with a code that it does not retry.
 async fn examine(
     transactions: &[Vec<pb::Mutation>],
     [current, going_on]: [Result<BTreeMap<i64, i64>, Code>; 2],
@@ -115,10 +115,11 @@ async fn examine(
     let (client, [go, java]) =
         (Client::new(&server.address), [GO, JAVA].map(|it| Library(&server.address, it)));
     open_accounts(&client).await;
-    let mut reads = Vec::new();
+    let (mut reads, unretried) = (Vec::new(), current.clone().map_err(|_| Code::FailedPrecondition));
     for way in [Way::ByKeys, Way::InKeyOrder, Way::ByRank] {
+        let of_java = if let Way::ByKeys = way { &unretried } else { &going_on };
         for (library, how, expected) in
-            [(go, None, &current), (java, None, &going_on), (go, EVENTUAL, &going_on)]
+            [(go, None, &current), (java, None, of_java), (go, EVENTUAL, &going_on)]
         {
             reads.push((
                 format!("{way:?}, {}, {how:?}", library.1),
@@ -187,6 +188,24 @@ async fn writes_on_both_sides_that_share_no_transaction_hold_nothing_up() {
         }
         assert_eq!(read.finish().await.map(|it| it[&9]), Ok(last), "{way:?}");
     }
+}
+
+/// Bug 5700. One thread's lookup defers a key, and another thread commits to it and gets it.
+#[tokio::test]
+async fn a_get_of_a_key_that_another_lookup_has_deferred_never_lacks_an_earlier_commit() {
+    let folder = TempDir::new().unwrap();
+    let server = Server::start(folder.path(), &[]);
+    let (client, java) = (Client::new(&server.address), Library(&server.address, JAVA));
+    open_accounts(&client).await;
+    let keys = Vec::from_iter((1..=6).map(|number| key(&[("Account", number)])));
+    let deferred = java.lookup(None, keys).await.unwrap().deferred;
+    assert!(!deferred.is_empty());
+    client.commit(None, vec![account(1, 50), account(6, 150)]).await.unwrap();
+    let get = async || {
+        let reply = java.lookup(None, deferred.clone()).await.map_err(|it| it.code())?;
+        Ok(balances(entities(reply.found))[&6])
+    };
+    assert_eq!([get().await, get().await], [Err(Code::FailedPrecondition), Ok(150)]);
 }
 
 /// A query in the order of the keys outlasts the loss of any session but that of its cursor's group.

@@ -3,7 +3,7 @@
 use tempfile::TempDir;
 use tonic::Code;
 
-use super::libraries::{GO, Library, PHP, RUBY, is_unfinished};
+use super::libraries::{GO, Library, PHP, RUBY, entities, is_unfinished};
 use crate::build::{Op, filter, value};
 use crate::client::pb::read_options::{ConsistencyType, ReadConsistency};
 use crate::client::{Client, key, pb, put_noise, upsert};
@@ -61,6 +61,18 @@ async fn an_offset_is_skipped_once_whatever_the_later_requests_make_of_it() {
             ruby.batch(None, from(cursor.slice(..length))).await.unwrap_err().code(),
             Code::InvalidArgument
         );
+    }
+}
+
+/// Bug 5701.
+#[tokio::test]
+async fn a_query_with_an_ancestor_an_offset_and_a_limit_gets_its_page() {
+    let (server, _, _folder) = with_items(10).await;
+    for header in [RUBY, PHP] {
+        let query = pb::Query { offset: 3, limit: Some(2), ..of_the_box() };
+        let batch = Library(&server.address, header).batch(None, query).await.unwrap();
+        let paths = Vec::from_iter(entities(batch.entity_results).map(|it| it.key.unwrap().path));
+        assert_eq!(paths, [item(4).path, item(5).path], "{header}");
     }
 }
 
