@@ -57,7 +57,10 @@ impl Call<'_> {
     /// The message for the reply to a query, which is true at these times.
     pub(super) fn global_message(&self, reply: &Reply, period: Period, how: Consistency) -> Message {
         let mut body = reply.body.to_vec();
-        read_time::put(self.method, self.time_within(period, how, 0), &mut body, 0);
+        // No query without an ancestor could be read at an older time, so its reply names none.
+        let can_be_read =
+            |&time: &u64| how == Consistency::At(time) || time >= self.oldest_time(self.node.stamp());
+        read_time::put(self.method, self.time_within(period, how, 0).filter(can_be_read), &mut body, 0);
         splice(&body, None)
     }
 }

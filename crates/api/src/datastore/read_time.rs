@@ -73,12 +73,16 @@ impl Call<'_> {
         }
     }
 
+    /// The earliest `read_time` that is accepted `now`, other than the version of a group that is read.
+    pub(super) fn oldest_time(&self, now: u64) -> u64 {
+        self.router.age_counts_from(now).saturating_sub(MAX_AGE_MICROS)
+    }
+
     fn check_time(&self, time: u64) -> Result<(), Status> {
         let confirmed = self.node.stamp_if_confirmed();
         let now = confirmed.unwrap_or_else(|| self.node.stamp());
-        let oldest = self.router.age_counts_from(now).saturating_sub(MAX_AGE_MICROS);
         match time {
-            _ if (oldest..=now + MAX_LEAD_MICROS).contains(&time) => Ok(()),
+            _ if (self.oldest_time(now)..=now + MAX_LEAD_MICROS).contains(&time) => Ok(()),
             _ if confirmed.is_none() || (now..now + MAX_DOUBT_MICROS).contains(&time) => {
                 Err(Status::unavailable(
                     "read_time is not in the last hour by this node's clock, which may be wrong. Try again.",

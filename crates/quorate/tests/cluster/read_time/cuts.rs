@@ -401,3 +401,21 @@ async fn known_issue_5313_a_query_of_a_busy_kind_is_answered_over_slow_links() {
     let is_refused = ever(async |_| client.query(None, all_of("A")).await.is_err()).await;
     assert!(!is_refused, "known issue 5313: it is refused");
 }
+
+/// Bug 6007. A node that starts alone knows of no closed time, like any node of a new cluster.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_query_names_no_time_that_is_too_old_to_be_read() {
+    let rig = three_regions(|_| {}).await;
+    let client = rig.client(UsEast);
+    let time_of = async |how: ConsistencyType| {
+        insist(async || client.query(Some(how.clone()), all_of("User")).await).await.read_time
+    };
+    crate::recovery::to_nodes(&rig, &[UsEast, UsCentral, UsWest], |node| Fault::Kill { node }).await;
+    rig.inject(Fault::Start { node: rig.name(UsEast) }).await;
+    let named = time_of(EVENTUAL).await;
+    crate::recovery::to_nodes(&rig, &[UsCentral, UsWest], |node| Fault::Start { node }).await;
+    if let Some(time) = named {
+        assert_eq!(time_of(ConsistencyType::ReadTime(time)).await, named);
+    }
+    eventually("a reply names a time again", async || time_of(EVENTUAL).await.is_some()).await;
+}
