@@ -6,8 +6,17 @@
 
 **The cause.** A watch measures its lag by the node's own clock. This is a remainder of [bug 1400](bug-1400-a-stopped-clock.md).
 
-**The fix.** **This bug is open,** and no fix has been built. Each heartbeat would have to wait for a peer's answer that was asked for after it fell due. A client that leaves after 20 s of silence, as advised, is safe.
+**The fix.** A heartbeat that has fallen due waits until another region has answered a ping that was sent after that. The answer shows any earlier pause, so the watch then measures its lag rightly, and ends. A node that hears nobody sends no heartbeat. Changes are not held up.
 
-**The test.** `known_issue_4734_no_heartbeat_lacks_an_old_write_after_a_node_was_paused_with_its_clocks` is expected to fail.
+| Option | Verdict |
+|---|---|
+| A barrier in each watched shard | It hurries pings and needs a majority, although one peer's clock shows a pause |
+| Wait for the next round of the watch's feeds | It takes up to a second more, and a watch whose feeds are at other nodes has no rounds at its own |
+| **Wait for an ordinary pong** | It sends nothing and moves no lease. The heartbeats that a worker has due at one moment share one wait |
 
-**The cost.** None.
+**The test** is `no_heartbeat_lacks_an_old_write_after_a_node_was_paused_with_its_clocks`, which failed without the fix.
+
+**The cost.** A heartbeat falls due after 3.5 s instead of 4, so that it still leaves within 4 s. An idle watch therefore sends a seventh more of them.
+
+**What remains.** A pause that begins after the ping was sent can still delay the heartbeat, as a network can. The heartbeat was true when it was made, which is what the promise says.
+A gateway that is itself paused with its clocks can still fill a silence with heartbeats by its own clock, until it hears a node. So can a node that holds no shard, and so has no peers. We have found both by reading, and have not reproduced them.

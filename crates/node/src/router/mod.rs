@@ -52,6 +52,7 @@ pub struct Router {
     transactions: OnceCell<TransactionHandler>,
     clock: Arc<Clock>,
     couriers: courier::Couriers,
+    hearing: watch::Hearing,
 }
 
 impl Deref for Router {
@@ -90,6 +91,7 @@ impl Router {
             transactions: OnceCell::new(),
             clock,
             couriers: Default::default(),
+            hearing: Default::default(),
         });
         spawn_local(router.clone().keep_connections_warm());
         spawn_local(router.clone().keep_finishing());

@@ -3,12 +3,13 @@
 //! A group's versions are the same in every region, and only rise. So the watch needs no history: it keeps the last version that it
 //! has reported of each group, and replaces a feed that fails with others, whose first answers show what it has missed.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::LocalBoxFuture;
+use futures_util::future::{LocalBoxFuture, Shared};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use quorate_entity::watch::{Change, Sighting, WatchResponse};
@@ -16,7 +17,7 @@ use quorate_protocol::{GroupId, Instant, NodeId, Tenant};
 use quorate_route::Vantage;
 use quorate_worker::{AttemptError, FeedRequest, WatchQuota, WatchShare, next_heartbeat, uptime};
 use rustc_hash::FxHashMap;
-use tokio::time::{timeout, timeout_at};
+use tokio::time::{sleep_until, timeout};
 
 use super::Router;
 use crate::peer_rpc::WorkerRequest;
@@ -130,6 +131,23 @@ impl Feed {
     }
 }
 
+/// A worker's last wait for a peer, and when that began. The heartbeats that were due by then share it.
+pub(super) type Hearing = Cell<Option<(tokio::time::Instant, Shared<LocalBoxFuture<'static, ()>>)>>;
+
+impl Router {
+    /// Ends when a heartbeat that is `due` then may be judged by this node's clock. A machine that was paused with its clocks
+    /// learns of that only from a peer (bug 4734).
+    async fn await_heartbeat(&self, due: tokio::time::Instant) {
+        sleep_until(due).await;
+        let (began, heard) = self.hearing.take().filter(|&(began, _)| began >= due).unwrap_or_else(|| {
+            let worker = self.worker().clone();
+            (tokio::time::Instant::now(), async move { worker.hear_a_peer().await }.boxed_local().shared())
+        });
+        self.hearing.set(Some((began, heard.clone())));
+        heard.await
+    }
+}
+
 impl Watch {
     /// A watch of a project's groups, each with the last version that the client knows.
     pub fn new(router: Rc<Router>, tenant: Tenant, groups: Vec<(GroupId, u64)>) -> Result<Watch, WatchError> {
@@ -151,7 +169,11 @@ impl Watch {
     pub async fn next(&mut self) -> Result<WatchResponse, WatchError> {
         let (is_first, mut heartbeat) = (self.unsighted > 0, next_heartbeat());
         loop {
-            let mut answered = timeout_at(heartbeat, self.questions.next()).await.ok().flatten();
+            let mut answered = tokio::select! {
+                biased;
+                answered = self.questions.next() => answered,
+                () = self.router.await_heartbeat(heartbeat) => None,
+            };
             let (is_due, mut left) = (answered.is_none(), self.questions.len());
             while let Some(answer) = answered.take() {
                 self.take_in(answer)?;

@@ -128,6 +128,12 @@ impl Host {
             .is_none_or(|it| now.since(it) > age)
     }
 
+    /// Whether some peer has answered a ping that was sent after that time, or `None` if the host has no peers.
+    pub fn has_heard_since(&self, time: Instant) -> Option<bool> {
+        let has_peers = self.replicas.values().any(|it| it.contacts(self.env.me).next().is_some());
+        has_peers.then(|| self.env.links.all.iter().any(|(_, link)| link.heard_until() > Some(time)))
+    }
+
     /// Begins a barrier, unless this node has no replica of the shard.
     pub fn begin_barrier(&mut self, now: Instant, shard: Shard) -> Option<ShardBarrier> {
         self.begin(now);

@@ -488,17 +488,17 @@ async fn a_version_that_is_too_high_is_refused_in_a_busy_group_too() {
     assert_refused(watching.await, Code::OutOfRange, "below the client's");
 }
 
-/// The node is paused shortly before a heartbeat is due, and wakes cut off.
+/// Bug 4734. The node is paused shortly before a heartbeat is due, and wakes cut off.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 4734:")]
-async fn known_issue_4734_no_heartbeat_lacks_an_old_write_after_a_node_was_paused_with_its_clocks() {
+async fn no_heartbeat_lacks_an_old_write_after_a_node_was_paused_with_its_clocks() {
     use std::time::Duration;
 
     const PROMISED_LAG: Duration = Duration::from_secs(30);
     let (_scratch, library) = crate::late_writes::build_pausing_clocks(true);
     let preload = (format!("{UsEast}-1"), "LD_PRELOAD".into(), library.into());
     let rig = crate::open::three_regions(|options| options.environment = vec![preload]).await;
-    let is_stale = crate::open::ever(async |_| {
+    let mut is_stale = false;
+    let has_paused_in_time = crate::open::ever(async |_| {
         rig.mend().await;
         let mut watch =
             crate::open::insist(async || Watch::open(&rig.node(UsEast).endpoint, &[0]).await).await;
@@ -509,9 +509,10 @@ async fn known_issue_4734_no_heartbeat_lacks_an_old_write_after_a_node_was_pause
         crate::open::insist(async || write(&rig.client(UsWest), 1).await).await;
         let was_in_time = timeout(PROMISED_LAG, watch.0.message()).await.is_err();
         rig.inject(Fault::Resume { node: rig.name(UsEast) }).await;
-        was_in_time && watch.message().await.is_ok_and(|changes| changes.is_empty())
+        is_stale = was_in_time && watch.message().await.is_ok_and(|changes| changes.is_empty());
+        was_in_time
     })
     .await;
-    drop(rig);
-    assert!(!is_stale, "known issue 4734: a heartbeat has vouched for a stale version");
+    assert!(has_paused_in_time, "the heartbeat always came before the pause");
+    assert!(!is_stale, "a heartbeat has vouched for a stale version");
 }

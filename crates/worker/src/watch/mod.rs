@@ -14,7 +14,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use quorate_admission::{Class, Request};
 use quorate_entity::watch::Sighting;
@@ -24,15 +24,16 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
-use tokio::time::{timeout, timeout_at};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::survey::view_on_disk;
 use crate::{AttemptError, Worker, uptime};
 pub use quota::{WatchQuota, WatchShare};
 pub(crate) use vigil::Watched;
 
-/// A feed or a watch that has nothing new says so within this long.
-const HEARTBEAT: Duration = Duration::from_secs(4);
+/// A feed or a watch that has nothing new says so after this long at most. With a watch's wait for a peer, that is within 4 s.
+const HEARTBEAT: Duration = Duration::from_millis(3500);
+const LISTEN_EVERY: Duration = Duration::from_millis(25);
 /// A feed fails if it may lack a write that was acknowledged longer ago.
 const MAX_LAG: Duration = Duration::from_secs(8);
 const ABANDONED_AFTER: Duration = Duration::from_secs(30);
@@ -107,6 +108,20 @@ impl Worker {
     /// Counts the groups that this node's own clients watch, wherever their feeds are.
     pub fn watch_quota(&self) -> &WatchQuota {
         &self.shared.feeds.of_clients
+    }
+
+    /// Ends once another region has answered a ping that was sent after this call, or at once if this node has no peers.
+    /// If the node's clocks have stood still before the call, that answer has shown it, and [`uptime`] has made up for it.
+    pub async fn hear_a_peer(&self) {
+        let (began, partitions) = (crate::boot_clock(), self.options().partitions);
+        let ask = |partition| {
+            self.shared
+                .owners
+                .ask(Partition(partition), move |driver| driver.look(|host, _| host.has_heard_since(began)))
+        };
+        while join_all((0..partitions).map(ask)).await.into_iter().max().flatten() == Some(false) {
+            sleep(LISTEN_EVERY).await;
+        }
     }
 
     /// Answers a watch. It may be dropped at any time, after which the feed must be closed.
