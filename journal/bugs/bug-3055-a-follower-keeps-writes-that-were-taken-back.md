@@ -32,6 +32,9 @@ The request has only a number, and the promise is to answer for any version with
 | Accept only versions that the group has had | It must keep all of them for ever, or refuse sound followers. Two clusters can also make the same one |
 | Give each cluster its own remainder of versions | An original of `729cc945` uses all remainders, and a client may ask from any time |
 | Have the client name its cluster | Datastore's query has no such field, and programs that follow today's manual would send none |
+| Show the cluster's name in `__entity_group__` | It is cheap, but helps only the followers that are changed to compare it |
+| Keep each restored group's last 2,048 versions, and refuse all others | It is exact but for equal microseconds. But it needs a new format, costs every write of a restored cluster for ever, and must also cover the groups that both clusters create later |
+| Give a restored cluster an offset of a year | It would work while the original runs for less than that. See [the offset](../protocol/an-offset-for-versions.md), which is not built |
 
 `known_issue_3055_a_query_of_changes_refuses_a_version_that_the_original_made_after_the_restore` is expected to fail.
 
