@@ -17,7 +17,8 @@ The closes in the background would not do, since they lag by over 10 s. Closing 
 
 **Two later fixes.** The gap of every closed time went with bug 4590, and `a_commit_that_a_query_has_missed_never_applies_after_a_second_outage` tests that. A query now also closes the time until earlier incarnations are void, since a replaced disk may hold a proposal.
 
-**What remains.** The query's part needed version 13, until [nodes stopped running at version 12](../membership/leaving-version-12.md). It still misses a proposal whose floor is ahead of the query's clock, because a fast clock has had that time closed. A leader can raise its floor just as it goes dark, so no closer can know how high a bar must be.
+**Beside a fast clock.** The query's part needed version 13, until [nodes stopped running at version 12](../membership/leaving-version-12.md). It still missed a proposal whose floor was ahead of the query's clock, because a fast clock had had that time closed.
+From version 14 the query closes a time above [a reserve that a majority has saved](../protocol/a-reserve-for-early-times.md). Without that, all 32 commits of `a_commit_that_a_query_has_missed_never_applies_after_a_fast_clock_has_raised_its_floor` applied late.
 
-**A second look,** on paper only, found no small fix. A bar two minutes above the clock would cover every floor that a confirmed clock can ask for. But a replica's own floor is the highest of its bars, so each outage would put all versions two minutes ahead, and a true `read_time` would lack them.
-A bar that names ballots instead of times would need another census and another format. Before the upgrade, nothing new may be sent at all.
+**What remains.** Before the upgrade to version 14, nothing new may be sent. Afterwards one case is left, which we have found by reading and have not reproduced: the query's own confirmed clock is seconds slow, and the absent region has a recent floor that no member of the query's majority has heard of.
+A confirmed clock is that slow only while most of the clocks that its node hears are.

@@ -42,6 +42,8 @@ pub(crate) struct Env {
     /// Whether the groups that are catching up held too many entries between them, when that was last measured.
     pub is_short_of_memory: bool,
     pub unapplied_shares: UnappliedShares,
+    /// What [`Host::set_date`](crate::Host::set_date) was last told, and when.
+    pub date: Option<(u64, Instant)>,
 }
 
 /// If too many released entries waited for the disk when that was last measured, how many bytes of them one group may

@@ -125,6 +125,11 @@ pub enum ShardMessage {
     CensusTaken { time: u64 },
     /// All the sender's censuses together. It goes ahead of `Recorded`.
     Census(Box<crate::Census>),
+    /// Asks the listener to raise its reserve to that time. It is sent from version 14, as is the answer.
+    Reserve { time: u64, sent: Instant },
+    /// The higher of the sender's durable reserve and its floor. It answers the `Reserve` that was `sent` then, and goes ahead
+    /// of `Recorded`.
+    Reserved { time: u64, sent: Instant },
 }
 
 /// What a node says about its own replica of one shard.

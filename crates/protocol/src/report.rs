@@ -208,6 +208,7 @@ events! {
     VoteBarred "vote_barred",
     VoteInsisted "vote_insisted",
     CensusTaken "census_taken",
+    ReserveAsked "reserve_asked",
     SlotNoted "slot_noted",
     LowVoteDropped "low_vote_dropped",
     Loaded "group_loaded",

@@ -238,6 +238,10 @@ rules! {
     CensusLeavesSlotsOpen,
     /// A recovery takes its peers' censuses.
     RecoveryCopiesCensus,
+    /// A time that is ahead of the date is closed only once a majority has saved a reserve that high.
+    EarlyTimesAreReserved,
+    /// A recovery takes its peers' reserves.
+    RecoveryCopiesReserves,
     /// A campaign leaves out a vote that a census shows not to be chosen.
     CampaignHeedsCensus,
     /// It proposes no other entry a second time until a majority has made the slot known.

@@ -26,18 +26,14 @@ const NEWEST: u32 = 14;
 pub enum Feature {
     /// Transactions of format 6, and the rows that only they write.
     TransactionFormat6,
-    /// Replicas save a bound on their floors, and tell each other of it.
+    /// A majority saves a reserve before a time that is ahead of the date is closed.
     FloorReserve,
-    /// The map holds the difference between versions and the time.
-    VersionOffset,
     /// The map holds no key and no credentials of the backup.
     SecretsInFiles,
     /// The cursor of an unfinished batch records the rest of its request.
     LongerCursors,
     /// Nodes ask each other for a group's marks, and for the transactions that it has shared with other groups.
     ReadsOfMarksAndSharedCommits,
-    /// A refusal keeps its type on the way to a gateway or another node.
-    TypedRefusals,
     /// A node refuses the direct commits that a client library may send twice.
     DirectCommitsAreGuarded,
 }

@@ -130,6 +130,10 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         ShardsCloseByCensus => ("times/a_closed_time_gains_no_write_when_the_majority_changes", REOPENED),
         CensusLeavesSlotsOpen => ("times/a_census_leaves_open_what_it_has_not_applied", Some("agreement")),
         RecoveryCopiesCensus => ("times/a_census_outlasts_a_lost_disk", REOPENED),
+        EarlyTimesAreReserved => {
+            ("times/a_query_bars_a_floor_that_only_absent_regions_have", Some("reserve"))
+        }
+        RecoveryCopiesReserves => ("times/a_reserve_outlasts_a_lost_disk", Some("reserve")),
         CampaignHeedsCensus => ("times/a_campaign_leaves_out_a_write_below_a_closed_time", REOPENED),
         SlotIsNotedFirst => ("times/a_campaign_beside_a_close_makes_its_slot_known", REOPENED),
         ClosedReadsFence => ("times/a_read_at_a_closed_time_fences_an_absent_leader", REOPENED),

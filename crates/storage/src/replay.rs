@@ -74,7 +74,8 @@ pub fn replay(parts: &Parts, cut: Cut, bad_blocks: BadBlocks) -> Result<Replayed
             Logged::Replica(shard, _)
             | Logged::ReplicaWithVoid(shard, _)
             | Logged::ReplicaWithFloors(shard, _)
-            | Logged::ReplicaWithCensus(shard, _) => shard.partition(parts.format.partitions),
+            | Logged::ReplicaWithCensus(shard, _)
+            | Logged::ReplicaWithReserve(shard, ..) => shard.partition(parts.format.partitions),
             Logged::Stop(group, _) => parts.partition_of(group),
             Logged::Stamp(partition, _) => partition,
             Logged::NodeValue(..) => Partition(0),

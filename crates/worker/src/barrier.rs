@@ -1,8 +1,10 @@
 //! Passing a barrier, or closing a time, in whole shards, as queries without an ancestor, their checks, surveys, backups and watches do.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quorate_protocol::{Host, Shard};
+use quorate_protocol::{Host, Instant, Shard};
 
 use crate::Driver;
 
@@ -57,6 +59,25 @@ impl Driver {
     ) -> bool {
         let is_closed = |shard, began| self.act(|host, now| host.close_to_fence(now, shard, time, began));
         self.await_shards(vec![(shard, crate::boot_clock())], every, may_wait, is_closed).await.is_empty()
+    }
+
+    /// For each shard, a [bound](Host::bound_on_floors) on its replicas' floors at `since`, unless some shards give none.
+    pub(crate) async fn bounds_on_floors(
+        &self,
+        shards: &[Shard],
+        since: Instant,
+        every: Duration,
+        may_wait: impl Fn(&Host) -> bool,
+    ) -> Result<BTreeMap<Shard, u64>, Vec<Shard>> {
+        let bounds = RefCell::new(BTreeMap::new());
+        let is_known = |shard, ()| {
+            let bound = self.act(|host, now| host.bound_on_floors(now, shard, since))?;
+            bounds.borrow_mut().extend(bound.map(|bound| (shard, bound)));
+            Some(bound.is_some())
+        };
+        let failed =
+            self.await_shards(shards.iter().map(|&it| (it, ())).collect(), every, may_wait, is_known).await;
+        if failed.is_empty() { Ok(bounds.into_inner()) } else { Err(failed) }
     }
 
     async fn await_shards<T: Copy>(

@@ -77,6 +77,17 @@ impl Worker {
         self.shared.lowest_floor.store(floors.into_iter().flatten().min().unwrap_or(0), Relaxed);
     }
 
+    /// [Tells](Host::set_date) every partition of a time that has surely passed.
+    pub async fn set_date(&self, date: u64) {
+        let now = crate::boot_clock();
+        let tell = |partition| {
+            self.shared
+                .owners
+                .ask(Partition(partition), move |driver| driver.act(|host, _| host.set_date(now, date)))
+        };
+        join_all((0..self.options().partitions).map(tell)).await;
+    }
+
     /// Closes a time that has passed in all of this node's shards, so that a reply can have a recent time without a wait.
     /// A shard whose floor is far behind only stays closed up to that, unless it is being read, and the date `is_trusted`.
     /// One that has no floor gets its first if the date `may_begin` that.

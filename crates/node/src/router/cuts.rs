@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use quorate_entity::global::GlobalQuery;
 use quorate_entity::{Heed, Period, Reply};
+use quorate_protocol::version::Feature;
 use quorate_txn::spanning::Checked;
 use quorate_worker::{UNWRITTEN, boot_clock};
 
@@ -50,6 +51,9 @@ impl Router {
     pub(super) async fn keep_closing(self: Rc<Self>) {
         let (mut date_of_boot, mut steady_since) = (None, Instant::now());
         loop {
+            if self.keeps_times_closed() && self.replicas().directory.map().allows(Feature::FloorReserve) {
+                self.worker().set_date(self.clock.wall.surely_passed().unwrap_or(0)).await;
+            }
             tokio::time::sleep(LOOK_EVERY).await;
             self.worker().note_floors().await;
             if let Some(now) = self.clock.wall.surely_passed().filter(|_| self.keeps_times_closed()) {

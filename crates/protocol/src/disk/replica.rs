@@ -136,6 +136,9 @@ pub struct ReplicaRecord {
     /// It is true only together with the heads of this very disk, and is kept as the floors are.
     #[serde(skip)]
     pub census: crate::Census,
+    /// The highest time that it has reserved for a close, or 0 as in every cluster below version 14. It is kept as the floors are.
+    #[serde(skip)]
+    pub reserve: u64,
 }
 
 impl ReplicaRecord {
@@ -170,6 +173,7 @@ impl ReplicaRecord {
             void: Default::default(),
             floors: Default::default(),
             census: Default::default(),
+            reserve: 0,
         }
     }
 }

@@ -26,19 +26,31 @@ impl Host {
         self.pursue_close(now, shard, |replica, env| replica.close_idly(env, time, began))
     }
 
-    fn pursue_close(
+    /// Tells the host of a time that has surely passed, which is 0 if none is known. A later time is closed only once it has
+    /// been reserved (`replica/reserve.rs`). A host that is never told sends nothing about reserves.
+    pub fn set_date(&mut self, now: Instant, date: u64) {
+        self.env.date = Some((date, now));
+    }
+
+    /// Does what is due to learn a time that no replica's floor had passed at `since`, unless by following the date.
+    /// The caller asks again until it gets that time, or `None` if it cannot at this replica.
+    pub fn bound_on_floors(&mut self, now: Instant, shard: Shard, since: Instant) -> Option<Option<u64>> {
+        self.pursue_close(now, shard, |replica, env| replica.bound_on_floors(env, since))
+    }
+
+    fn pursue_close<T>(
         &mut self,
         now: Instant,
         shard: Shard,
-        step: impl FnOnce(&mut Replica, &mut Env) -> bool,
-    ) -> Option<bool> {
+        step: impl FnOnce(&mut Replica, &mut Env) -> T,
+    ) -> Option<T> {
         self.begin(now);
         self.can_pass(shard).then_some(())?;
         let replica = self.replicas.get_mut(shard)?;
-        let is_closed = step(replica, &mut self.env);
+        let outcome = step(replica, &mut self.env);
         self.taking_census.extend(replica.is_taking_census().then_some(shard));
         self.finish();
-        Some(is_closed)
+        Some(outcome)
     }
 
     pub(super) fn advance_censuses(&mut self) {

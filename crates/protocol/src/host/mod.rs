@@ -85,6 +85,7 @@ impl Host {
         let env = Env {
             now,
             started: now,
+            date: None,
             applications: Applications::new(settings.first_reads),
             me,
             settings,

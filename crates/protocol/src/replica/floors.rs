@@ -1,5 +1,5 @@
 //! Closing times. A time is *closed* at a replica once it has heard of every slot in which an entry with a lower floor
-//! will ever be executed. Times are only numbers here, and no step looks at a wall clock.
+//! will ever be executed. Times are only numbers here, and no closed time rests on a wall clock.
 //!
 //! A proposal is its leader's vote. So a region that has told of its floor, behind its votes, hides no proposal and makes
 //! no more. One that does not answer is *barred* by a majority instead (`group/barred.rs`). `docs/protocol.md` has the
@@ -145,6 +145,9 @@ impl Replica {
         self.closing.closed_to_fence = self.closing.closed_to_fence.max(least);
         if time <= least {
             return true;
+        }
+        if !self.reserve(env, time) {
+            return false;
         }
         let lacking = env.quorum().others(env.me.region).filter(|region| closed[region.index()] < time);
         let barred = lacking.filter(|&region| self.is_absent(env, region, env.now.since(began)));

@@ -11,6 +11,7 @@ mod presence;
 mod pull;
 mod quorum;
 mod recovery;
+mod reserve;
 mod rollback;
 mod salvage;
 mod stream;
@@ -115,6 +116,7 @@ pub(crate) struct Replica {
     succession: Succession,
     closing: Closing,
     owed: bars::OwedBars,
+    reserving: reserve::Reserving,
     /// As in [`ReplicaRecord::census`].
     pub census: crate::Census,
     counting: census::Counting,
@@ -168,6 +170,7 @@ impl Replica {
             succession: Succession::resuming(record.void),
             closing: Closing::resuming(record.floors),
             owed: Default::default(),
+            reserving: reserve::Reserving::resuming(record.reserve),
             census: record.census,
             counting: Default::default(),
             replaced: RegionSet::NONE,
@@ -306,6 +309,8 @@ impl Replica {
             ShardMessage::AskCensus { time } => self.on_ask_census(env, peer, time),
             ShardMessage::CensusTaken { time } => self.on_census_taken(peer, time),
             ShardMessage::Census(census) => self.on_census(peer, &census),
+            ShardMessage::Reserve { time, sent } => self.on_reserve(env, peer, time, sent),
+            ShardMessage::Reserved { time, sent } => self.on_reserved(env, peer, time, sent),
         }
     }
 
@@ -315,6 +320,7 @@ impl Replica {
         env.writer.flush(env.now);
         self.tell_floors(env, peer);
         self.bequeath_census(env, peer);
+        self.bequeath_reserve(env, peer);
         env.writer.after_sync(AfterSync::Send(Lane::Stream, peer, recorded));
     }
 
@@ -529,7 +535,7 @@ impl Replica {
         let mut record = ReplicaRecord { table, served, salvage, enlisted, cursors, ..blank };
         (record.is_new_holder, record.borne_out) = (self.is_new_holder, self.borne_out);
         (record.void, record.floors) = (*self.void(), self.closing.floors);
-        record.census = self.census.clone();
+        (record.census, record.reserve) = (self.census.clone(), self.reserving.reserve);
         if let Some(recovery) = &self.recovery
             && let Some((holder, status)) = recovery.ends_as()
         {

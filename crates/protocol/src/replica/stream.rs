@@ -24,6 +24,8 @@ pub(super) struct Stream {
     pub floors: crate::Floors,
     /// The time of the last census that it has told of.
     pub census: u64,
+    /// What it has last told of its reserve.
+    pub bound: Option<super::reserve::Bound>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,7 +75,7 @@ impl Stream {
     fn switch(&mut self, env: &Env, source: Option<Source>) {
         self.advance_cursor(env);
         self.known_earlier = self.votes_known_until(env);
-        (self.source, self.floors, self.census) = (source, Default::default(), 0);
+        (self.source, self.floors, self.census, self.bound) = (source, Default::default(), 0, None);
         self.gap = source.map(|source| {
             let usable = |cursor: &Cursor| {
                 cursor.incarnation == source.incarnation || Rule::NewStreamFromTheStart.is_off()

@@ -87,6 +87,8 @@ pub enum Command {
     BeginClose(Node, u64),
     /// Closes it only for reads of single groups, and waits for that.
     CloseToFence(Node, u64),
+    /// Learns a bound on all floors, as a query does beside an absent region, and waits for that.
+    Bound(Node),
     /// Reads all keys at a time that the node has closed, and waits for the answer.
     ReadAt(Node, u64),
     /// Lets milliseconds pass.
@@ -227,6 +229,7 @@ fn setup(options: &[(String, String)], base: Option<Settings>) -> Result<Setup, 
         closes_until: 0,
         stamp_age: USUAL_STAMP_AGE,
         closes_often: false,
+        closes_early: false,
         forecasters,
         seed: 0,
     })
@@ -319,6 +322,16 @@ impl Stage {
                     self.pass(5 * MILLIS);
                 }
                 return Ok(format!("{node} closes {time} within {} ms\n", self.millis_since(began)));
+            }
+            Command::Bound(node) => {
+                let survey = self.world.survey(node, self.world.shard_of(self.group)).ok_or("it is down")?;
+                for _ in 0..1000 {
+                    if let Some(bound) = self.world.look_for_bound(node, survey).flatten() {
+                        return Ok(format!("{node} finds no floor above {bound}\n"));
+                    }
+                    self.pass(5 * MILLIS);
+                }
+                return Err("it did not happen".into());
             }
             Command::ReadAt(node, time) => {
                 self.request(node, Ask::Read(Keys::ALL, Freshness::Closed(time)), true)?

@@ -9,6 +9,17 @@ use crate::rows::Keys;
 
 /// No run uses more groups than this.
 const GROUPS: u8 = 8;
+/// No node's date gets this far in any run.
+const FAR_AHEAD: u64 = 1_000_000_000_000;
+
+/// A node's search for a bound on a shard's floors.
+#[derive(Clone, Copy)]
+pub struct Survey {
+    shard: Shard,
+    began: Instant,
+    /// The highest floor that any replica had then, of those that no date explains.
+    highest: u64,
+}
 
 /// A time that a node is closing.
 #[derive(Clone, Copy)]
@@ -48,10 +59,48 @@ impl World {
             if self.random.u8(..if self.setup.closes_often { 8 } else { 24 }) == 0 {
                 let shard = Shard(self.random.u16(..self.setup.settings.shards));
                 // Its wall clock may show anything.
-                let time = self.now() + self.random.u64(1..SECOND);
+                let time = self.now()
+                    + self.random.u64(1..SECOND)
+                    + if self.setup.closes_early { FAR_AHEAD } else { 0 };
                 let is_idle = !self.setup.closes_often && self.random.bool();
+                if self.setup.closes_early
+                    && let Some(survey) = self.survey(node, shard)
+                {
+                    self.pursue_survey(node, survey);
+                }
                 self.begin_any_close(node, shard, time, is_idle);
             }
+        }
+    }
+
+    /// Begins a search for a bound, if the node is awake.
+    pub fn survey(&mut self, node: Node, shard: Shard) -> Option<Survey> {
+        let floors = self.nodes.iter().filter_map(|it| Some(self.host(it)?.floor(shard)));
+        let highest = floors.filter(|&floor| floor >= FAR_AHEAD).max().unwrap_or(0);
+        self.is_awake(node).then(|| Survey { shard, began: self.call(node, |_, now| now), highest })
+    }
+
+    /// Takes one step of it, with the result of [`Host::bound_on_floors`], and checks the bound.
+    pub fn look_for_bound(
+        &mut self,
+        node: Node,
+        Survey { shard, began, highest }: Survey,
+    ) -> Option<Option<u64>> {
+        let found = self.call(node, |host, now| host.bound_on_floors(now, shard, began))?;
+        let was_salvaged = self.host(node)?.replica(shard)?.salvage.is_some();
+        if let Some(bound) = found.filter(|&bound| bound < highest && !was_salvaged) {
+            panic!("reserve: {node} finds no floor above {bound}, although one was at {highest}");
+        }
+        Some(found)
+    }
+
+    pub(super) fn pursue_survey(&mut self, node: Node, survey: Survey) {
+        match self.look_for_bound(node, survey) {
+            Some(Some(_)) => self.count("run: floors were bounded"),
+            Some(None) if self.call(node, |_, now| now.since(survey.began).as_secs() < 5) => {
+                self.schedule(node, 5 * MILLIS, Local::Survey(survey))
+            }
+            _ => {}
         }
     }
 

@@ -188,7 +188,7 @@ impl World {
             tick_at: Micros::MAX,
             idle_ticks: 0,
         });
-        self.call(node, |_, _| ());
+        self.call(node, |host, booted| host.set_date(booted, now));
         self.started(node);
     }
 
@@ -303,6 +303,7 @@ impl World {
             Local::Done(done) => self.call(node, |host, now| host.done(now, *done)),
             Local::Request(request) => self.serve(request),
             Local::Close(close) => self.pursue_close(node, close),
+            Local::Survey(survey) => self.pursue_survey(node, survey),
         }
     }
 

@@ -59,6 +59,8 @@ pub struct Setup {
     pub closes_until: Micros,
     /// Whether clients ask for that all the time. Otherwise they seldom do, and nodes also do it in the background.
     pub closes_often: bool,
+    /// Whether those times are far ahead of the date, so that each must be reserved. Nodes then also ask for bounds on the floors.
+    pub closes_early: bool,
     /// How old the reading is that reads are stamped with. With zero they are those of direct callers, who stamp nothing.
     pub stamp_age: Micros,
     /// The nodes whose disks make forecasts. The others decline, as a real one does that is short of memory.
@@ -84,6 +86,7 @@ enum Local {
     Done(Box<Done>),
     Request(Request),
     Close(closes::Close),
+    Survey(closes::Survey),
 }
 
 pub struct World {

@@ -10,6 +10,7 @@
 //! | `meta`    | `cut`                      | `Cut`: where in the vote log this checkpoint was taken |
 //! | `meta`    | `stamp/`, partition        | `Stamp`                                                |
 //! | `meta`    | `replica/`, shard          | `ReplicaRecord`                                        |
+//! | `meta`    | `reserve/`, shard          | the replica's reserve, once it has one                 |
 //! | `meta`    | `taken/`, shard            | `Census`, once one has been taken                      |
 //! | `meta`    | `times/`, shard            | `Floors`, once a time has been closed                  |
 //! | `meta`    | `void/`, shard             | `Void`: the field that `ReplicaRecord` does not encode |
@@ -50,6 +51,7 @@ pub const REPLICA: &[u8] = b"replica/";
 pub const FLOORS: &[u8] = b"times/";
 /// It sorts after [`REPLICA`] too.
 pub const CENSUS: &[u8] = b"taken/";
+pub const RESERVE: &[u8] = b"reserve/";
 pub const VOID: &[u8] = b"void/";
 pub const VOTE: &[u8] = b"vote/";
 pub const STAGED: &[u8] = b"staged/";
@@ -186,6 +188,10 @@ pub fn group_span(first: GroupId, last: GroupId) -> Range<Vec<u8>> {
 
 pub fn replica_key(shard: Shard) -> Vec<u8> {
     [REPLICA, &shard.0.to_be_bytes()].concat()
+}
+
+pub fn reserve_key(shard: Shard) -> Vec<u8> {
+    [RESERVE, &shard.0.to_be_bytes()].concat()
 }
 
 pub fn census_key(shard: Shard) -> Vec<u8> {

@@ -46,6 +46,10 @@ pub fn append(parts: &Parts, partition: Partition, batch: Batch) {
             }
             Record::Unvote(..) => continue,
             Record::Replica(shard, replica) => match (replica.void, replica.floors) {
+                (void, floors) if replica.reserve > 0 => {
+                    let (census, reserve) = (replica.census.clone(), replica.reserve);
+                    Logged::ReplicaWithReserve(shard, Box::new((*replica, void, floors, census)), reserve)
+                }
                 (void, floors) if !replica.census.is_unused() => {
                     let census = replica.census.clone();
                     Logged::ReplicaWithCensus(shard, Box::new((*replica, void, floors, census)))
@@ -115,6 +119,11 @@ impl Memory {
                 self.metadata
                     .replicas
                     .insert(*shard, quorate_protocol::ReplicaRecord { void, floors, census, ..replica });
+            }
+            &Logged::ReplicaWithReserve(shard, ref all, reserve) => {
+                let (replica, void, floors, census) = (**all).clone();
+                let replica = quorate_protocol::ReplicaRecord { void, floors, census, reserve, ..replica };
+                self.metadata.replicas.insert(shard, replica);
             }
             Logged::Stop(group, Some(stop)) => drop(self.metadata.stopped.insert(*group, *stop)),
             Logged::Stop(group, None) => drop(self.metadata.stopped.remove(group)),

@@ -135,6 +135,11 @@ impl SavedMetadata {
                 if let Some(replica) = all[of_shard(shard)].replicas.get_mut(&shard) {
                     replica.census = postcard::from_bytes(value)?;
                 }
+            } else if let Some(rest) = key.strip_prefix(layout::RESERVE) {
+                let shard = Shard(u16::from_be_bytes(layout::field(rest, 0)?));
+                if let Some(replica) = all[of_shard(shard)].replicas.get_mut(&shard) {
+                    replica.reserve = postcard::from_bytes(value)?;
+                }
             } else if let Some(rest) = key.strip_prefix(layout::VOTE) {
                 let ((partition, group), logged): (_, LoggedVote) =
                     (of_group(rest)?, postcard::from_bytes(value)?);
@@ -199,6 +204,9 @@ impl SavedMetadata {
             }
             for (&id, it) in metadata.replicas.iter().filter(|(_, it)| !it.census.is_unused()) {
                 save(layout::census_key(id), &layout::encode(&it.census));
+            }
+            for (&id, it) in metadata.replicas.iter().filter(|(_, it)| it.reserve > 0) {
+                save(layout::reserve_key(id), &layout::encode(&it.reserve));
             }
             metadata.stopped.iter().for_each(|(&id, it)| save(layout::stopped_key(id), &layout::encode(it)));
             for (&group, staging) in &metadata.staged {

@@ -89,6 +89,12 @@ pub enum Logged {
         Shard,
         Box<(ReplicaRecord, quorate_protocol::Void, quorate_protocol::Floors, quorate_protocol::Census)>,
     ),
+    /// The same once it has a reserve, from version 14.
+    ReplicaWithReserve(
+        Shard,
+        Box<(ReplicaRecord, quorate_protocol::Void, quorate_protocol::Floors, quorate_protocol::Census)>,
+        u64,
+    ),
 }
 
 impl Logged {

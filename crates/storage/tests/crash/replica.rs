@@ -113,6 +113,7 @@ impl<'a> Replica<'a> {
             record.void = postcard::from_bytes(&[records.stamp.seq.0 as u8 % 128; 14]).unwrap();
             record.floors = postcard::from_bytes(&[records.stamp.seq.0 as u8 % 3; 7]).unwrap();
             record.census = postcard::from_bytes(&[records.stamp.seq.0 as u8 % 4, 0]).unwrap();
+            record.reserve = records.stamp.seq.0 % 5 / 2;
             records.replicas.insert(shard, crate::state::split(&record));
             vec![Record::Replica(shard, record.into())]
         });

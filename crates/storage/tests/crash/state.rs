@@ -38,13 +38,14 @@ pub struct Acceptor {
 }
 
 /// A record, and apart from it the fields that its encoding leaves out.
-pub fn split(record: &ReplicaRecord) -> (ReplicaRecord, Void, Floors, Census) {
-    let (void, floors, census) = Default::default();
+pub fn split(record: &ReplicaRecord) -> (ReplicaRecord, Void, Floors, Census, u64) {
+    let (void, floors, census, reserve) = Default::default();
     (
-        ReplicaRecord { void, floors, census, ..record.clone() },
+        ReplicaRecord { void, floors, census, reserve, ..record.clone() },
         record.void,
         record.floors,
         record.census.clone(),
+        record.reserve,
     )
 }
 
@@ -53,7 +54,7 @@ pub fn split(record: &ReplicaRecord) -> (ReplicaRecord, Void, Floors, Census) {
 pub struct Records {
     pub stamp: Stamp,
     /// As [`split`] gives them.
-    pub replicas: BTreeMap<Shard, (ReplicaRecord, Void, Floors, Census)>,
+    pub replicas: BTreeMap<Shard, (ReplicaRecord, Void, Floors, Census, u64)>,
     /// It has an item for each of the partition's groups.
     pub acceptors: BTreeMap<User, Acceptor>,
     /// The copies that have been kept aside.

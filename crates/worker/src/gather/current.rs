@@ -118,25 +118,31 @@ impl Worker {
     }
 
     /// Keeps the old proposals of absent regions from applying after a query has missed them. A query cannot name its groups,
-    /// and so cannot fence them one by one. It closes the present time instead, which a confirmed clock must give as `now`.
+    /// and so cannot fence them one by one. It closes the present time instead, which a confirmed clock must give as `now`,
+    /// or a later time if a fast clock may have raised their floors beyond that.
     pub(super) async fn bar_the_absent(
         &self,
         held: &BTreeMap<Partition, Held>,
         now: Option<u64>,
     ) -> Declining<()> {
         let barring = self.on_partitions(held.clone(), move |_, driver, held| async move {
-            let lately = now.map_or(u64::MAX, |now| now.saturating_sub(GRACE.as_micros() as u64));
-            let is_in_doubt = |host: &Host, shard| {
-                host.closed_until(shard) < lately
-                    && host.may_miss_proposals(crate::boot_clock(), shard, GRACE)
-            };
-            let shards = Vec::from_iter(
-                held.shards.into_keys().filter(|&it| driver.look(|host, _| is_in_doubt(host, it))),
-            );
-            match now {
-                Some(now) => unless_any(close(&driver, &shards, now).await),
-                None => unless_any(shards),
+            let began = crate::boot_clock();
+            let is_in_doubt =
+                |&shard: &Shard| driver.look(|host, _| host.may_miss_proposals(began, shard, GRACE));
+            let shards = Vec::from_iter(held.shards.into_keys().filter(is_in_doubt));
+            let Some(now) = now else { return unless_any(shards) };
+            let lately = now.saturating_sub(GRACE.as_micros() as u64);
+            let mut to_close = BTreeMap::<_, Vec<_>>::new();
+            for (shard, bound) in
+                driver.bounds_on_floors(&shards, began - GRACE, LOOK_EVERY, may_wait()).await?
+            {
+                let above_floors = bound.saturating_add(1);
+                if driver.closed(&[shard]) < lately.max(above_floors) {
+                    to_close.entry(now.max(above_floors)).or_default().push(shard);
+                }
             }
+            let closes = to_close.iter().map(|(&time, shards)| close(&driver, shards, time));
+            unless_any(join_all(closes).await.into_iter().flatten())
         });
         barring.await.map(drop)
     }

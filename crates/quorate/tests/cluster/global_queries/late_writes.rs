@@ -1,6 +1,6 @@
 //! A write that has failed never applies once a query has missed it.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures_util::future::join_all;
 use quorate_lab::Region::{UsCentral, UsEast, UsWest};
@@ -8,6 +8,7 @@ use quorate_lab::{Fault, Region};
 use tokio::time::{sleep, timeout};
 
 use crate::client::{key, pb, upsert};
+use crate::leases::FakeClock;
 use crate::open::{all_of, insist, three_regions};
 use crate::recovery::to_nodes;
 use crate::released;
@@ -18,6 +19,16 @@ const REGIONS: [Region; 5] = [UsEast, UsCentral, UsWest, Region::EuWest, Region:
 /// Only the leader has voted for some commits, and it is away during a query. It is the first of the `regions`, and comes back as some are `leaving`.
 /// Returns how many of the commits apply although the query has missed them.
 async fn late_commits(rig: Rig, regions: &[Region], leaving: &[Region]) -> usize {
+    late_commits_after(async |_| {}, rig, regions, leaving).await
+}
+
+/// The same, if something else happens just before the leader goes dark.
+async fn late_commits_after(
+    prelude: impl AsyncFnOnce(&Rig),
+    rig: Rig,
+    regions: &[Region],
+    leaving: &[Region],
+) -> usize {
     // Five seconds after a cancellation, and three more before a read counts, as `docs/guarantees.md` says.
     const MARGIN: Duration = Duration::from_secs(8);
     let (leader, reader) = (rig.client(UsEast), rig.client(UsWest));
@@ -33,6 +44,7 @@ async fn late_commits(rig: Rig, regions: &[Region], leaving: &[Region]) -> usize
     let version = insist(async || put(1, "Other").await).await.mutation_results[0].version;
     let at = Some(pb::read_options::ConsistencyType::ReadTime(quorate_entity::timestamp(version as u64)));
     insist(async || leader.query(at.clone(), all_of(late)).await).await;
+    prelude(&rig).await;
     rig.inject(Fault::Dark { region: UsEast }).await;
     _ = timeout(Duration::from_secs(1), join_all(users.clone().map(|user| put(user, late)))).await;
     // What the links hold up is lost with their ends.
@@ -55,6 +67,24 @@ async fn a_failed_commit_that_a_query_without_an_ancestor_has_missed_never_appli
         0,
         "failed commits applied after a query had missed them"
     );
+}
+
+/// Bug 3092. While us-west is down, nobody outvotes the fast clock of us-central, which has a time closed that is yet to come.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_commit_that_a_query_has_missed_never_applies_after_a_fast_clock_has_raised_its_floor() {
+    let clock = FakeClock::new();
+    clock.set("+110");
+    let rig = three_regions(|options| clock.give_to("us-central-1", options)).await;
+    to_nodes(&rig, &REGIONS[..3], |node| Fault::Kill { node }).await;
+    to_nodes(&rig, &REGIONS[..2], |node| Fault::Start { node }).await;
+    let close_early = async |rig: &Rig| {
+        let time = SystemTime::now() + Duration::from_secs(105);
+        let at = Some(pb::read_options::ConsistencyType::ReadTime(time.into()));
+        insist(async || rig.client(UsCentral).query(at.clone(), all_of("Late")).await).await;
+        to_nodes(rig, &[UsWest], |node| Fault::Start { node }).await;
+    };
+    let late = late_commits_after(close_early, rig, &REGIONS[..3], &[]).await;
+    assert_eq!(late, 0, "failed commits applied after a query had missed them");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
