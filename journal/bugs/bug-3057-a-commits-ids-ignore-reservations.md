@@ -1,7 +1,7 @@
 # Bug 3057: a commit's ids ignore reservations
 
 **This bug is open in part.** A collision used to get `ALREADY_EXISTS`, which blames the program. At 10,000 inserts a second among 10^10 siblings, that would happen every 45 s. It now gets `ABORTED`, and the next attempt draws another id (`a_commit_whose_random_id_is_taken_is_aborted_and_can_be_run_again`).
-A commit outside a transaction that a node itself splits among several groups still gets the old error.
+A commit outside a transaction that a node itself splits among several groups still gets the old error, and so does a key of over 200 characters ([bug 5731](bug-5731-a-true-already-exists-becomes-aborted.md)).
 
 **Who found it.** An independent audit of the documents and the journal, at `729cc945`.
 

@@ -1,6 +1,7 @@
 //! The reply to a commit. Its parts wait for seconds, for a log or for other groups, so they have a checksum.
 
 use prost::Message as _;
+use quorate_entity::pb::key::path_element::IdType;
 use quorate_entity::{Committed, Mutation, Outcome, checksum, describe, pb};
 use tonic::{Code, Status};
 
@@ -49,8 +50,14 @@ impl Results {
     /// The error of a commit that has failed so. If an id that it has drawn was taken, that is no fault of its program's.
     pub fn explain(&self, failure: Status) -> Status {
         let is_taken = |key: &pb::Key| {
-            errors::verdict(Outcome::AlreadyExists { key: describe(key) })
-                .is_err_and(|it| it.message() == failure.message())
+            let Some(IdType::Id(id)) = key.path.last().and_then(|last| last.id_type.as_ref()) else {
+                return false;
+            };
+            // A long key is described only in part, and that part may be another entity's too.
+            let key = describe(key);
+            key.ends_with(&format!("/{id}"))
+                && errors::verdict(Outcome::AlreadyExists { key })
+                    .is_err_and(|it| it.message() == failure.message())
         };
         match failure.code() == Code::AlreadyExists && self.keys.iter().flatten().any(is_taken) {
             true => errors::aborted("the id that was drawn for an incomplete key belongs to another entity"),

@@ -6,7 +6,7 @@ use tonic::Status;
 use super::Call;
 
 impl Call<'_> {
-    /// Fails if these mutations erase a group before the cluster's upgrade, or in a transaction that uses other groups too.
+    /// Fails if these mutations erase a group before the cluster's upgrade, or in a transaction that commits by locks.
     pub(super) fn check_erasures(&self, mutations: &[Mutation], is_atomic: bool) -> Result<(), Status> {
         let Some(erased) = mutations.iter().find(|it| it.erases()).map(|it| it.group) else { return Ok(()) };
         if self.router.format_of_writes() < Format::Six {
@@ -14,7 +14,8 @@ impl Call<'_> {
         }
         if is_atomic && (mutations.iter().any(|it| it.group != erased) || self.has_read_beyond(erased)) {
             return Err(Status::invalid_argument(
-                "a transaction that erases a group must use no other group. Nothing was written.",
+                "a transaction that erases a group must use no other group, and must not query __entity_group__. \
+                 Nothing was written.",
             ));
         }
         Ok(())

@@ -81,6 +81,14 @@ fn erase(client: &Client, project: &str, root: &pb::Key) -> Result<u64> {
     Ok(deleted)
 }
 
+/// Where the command looks for its keys, in words.
+fn place(Common { project, database, namespace, .. }: &Common) -> String {
+    let names =
+        [("project", Some(project)), ("database", database.as_ref()), ("namespace", namespace.as_ref())];
+    Vec::from_iter(names.into_iter().filter_map(|(what, name)| Some(format!("the {what} {}", name?))))
+        .join(", ")
+}
+
 pub fn run(Args { keys, common }: &Args) -> Result<()> {
     let roots = common.keys(keys)?;
     for root in &roots {
@@ -97,6 +105,12 @@ pub fn run(Args { keys, common }: &Args) -> Result<()> {
         match common.json {
             true => say!("{}", json!({ "key": key, "deleted": deleted, "erased": true }))?,
             false => say!("erased {key}, and deleted {}", count(deleted))?,
+        }
+        if deleted == 0 {
+            remark!(
+                "{key} had no entity in {}. If you expected some, check the key and those names.",
+                place(common)
+            );
         }
     }
     remark!(

@@ -1,6 +1,9 @@
 //! `quorate erase`, and what a backup says of it.
 
 use super::{Desk, now};
+use crate::client::pb::read_options::ConsistencyType;
+use crate::client::pb::value::ValueType;
+use crate::client::{key, pb};
 
 const DELETED: &str =
     "quorate query --project mail \"SELECT * FROM __deleted__ WHERE __key__ HAS ANCESTOR KEY(User, 'ada')\"";
@@ -35,4 +38,43 @@ fn an_erased_user_leaves_no_key_and_a_restore_names_her() {
     let restore = format!("quorate restore --project mail --from {url} --time {before} --group");
     let is_named = |user| desk.run(&format!("{restore} User/{user} 2>&1")).contains("was erased at");
     assert_eq!(["ada", "bob"].map(is_named), [true, false]);
+}
+
+/// Bug 5733.
+#[test]
+fn an_erasure_that_finds_no_entity_says_where_it_has_looked() {
+    let desk = Desk::new();
+    let _server = desk.serve("");
+    desk.run("quorate put --project mail User/ada");
+    let erase = |flags| desk.run(&format!("quorate erase {flags} User/ada 2>&1"));
+    assert!(erase("").contains("User/ada had no entity in the project demo."));
+    let elsewhere = erase("--project mail --database old --namespace eu");
+    assert!(elsewhere.contains("in the project mail, the database old, the namespace eu."), "{elsewhere}");
+    assert!(!erase("--project mail").contains("had no entity"));
+}
+
+/// Bug 5732.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_erasure_after_a_query_of_the_groups_version_is_told_the_true_reason() {
+    let desk = Desk::new();
+    let _server = desk.serve("");
+    let client = desk.client("quorate-data");
+    let transaction = client.begin().await.unwrap();
+    let root = pb::Value { value_type: Some(ValueType::KeyValue(key(&[("User", 1)]))), ..Default::default() };
+    let ancestor = pb::PropertyFilter {
+        property: Some(pb::PropertyReference { name: "__key__".into() }),
+        op: pb::property_filter::Operator::HasAncestor.into(),
+        value: Some(root),
+    };
+    let query = pb::Query {
+        kind: vec![pb::KindExpression { name: "__entity_group__".into() }],
+        filter: Some(pb::Filter { filter_type: Some(pb::filter::FilterType::PropertyFilter(ancestor)) }),
+        ..Default::default()
+    };
+    client.query(Some(ConsistencyType::Transaction(transaction.clone())), query).await.unwrap();
+    let order = pb::mutation::Operation::Delete(key(&[("User", 1), ("__entity_group__", 1)]));
+    let order = vec![pb::Mutation { operation: Some(order), ..Default::default() }];
+    let refusal = client.commit(Some(transaction), order.clone()).await.unwrap_err();
+    assert!(refusal.message().contains("must not query __entity_group__"), "{refusal}");
+    client.commit(None, order).await.unwrap();
 }

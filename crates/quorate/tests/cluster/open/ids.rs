@@ -27,6 +27,26 @@ async fn a_commit_whose_random_id_is_taken_is_aborted_and_can_be_run_again() {
     client.commit(Some(client.begin().await.unwrap()), vec![upsert(incomplete)]).await.unwrap();
 }
 
+/// Bug 5731. An error shows only the beginning of a long key, which these two have in common.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_insert_of_an_existing_entity_is_not_blamed_on_a_random_id_beside_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let server = Server::start(folder.path(), &[]);
+    let client = Client::new(&server.address);
+    let insert = |key| pb::Mutation {
+        operation: Some(pb::mutation::Operation::Insert(pb::Entity { key: Some(key), ..Default::default() })),
+        ..Default::default()
+    };
+    for length in [1, 190, 300] {
+        let taken = key(&[(&"U".repeat(length), 1), ("Note", 1)]);
+        client.commit(None, vec![upsert(taken.clone())]).await.unwrap();
+        let mut incomplete = taken.clone();
+        incomplete.path[1].id_type = None;
+        let refusal = client.commit(None, vec![insert(taken), insert(incomplete)]).await.unwrap_err();
+        assert_eq!(refusal.code(), tonic::Code::AlreadyExists, "{length}: {refusal}");
+    }
+}
+
 #[tokio::test]
 #[should_panic(expected = "known issue 3057:")]
 async fn known_issue_3057_a_commit_allocates_no_reserved_id() {
