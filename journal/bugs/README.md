@@ -772,3 +772,25 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 5402: a node that has just started refuses late](bug-5402-a-node-that-has-just-started-refuses-late.md)
 - [Bug 5440: mbsync misses mail after an import into a cluster that has the user](bug-5440-mbsync-misses-mail-after-an-import-beside-a-new-user.md)
 - [Bug 5460: a group that was given up refuses writes after a restart](bug-5460-a-group-that-was-given-up-refuses-writes-after-a-restart.md)
+- [Bug 5610: half a source of credentials reaches the metadata service](bug-5610-half-a-source-of-credentials-reaches-the-metadata-service.md)
+- [Bug 5640: Ruby's third request of a lookup leaves its transaction](bug-5640-rubys-third-request-of-a-lookup-leaves-its-transaction.md)
+- [Bug 5700: a get is taken for the sequel of a lookup, and is stale](bug-5700-a-get-is-taken-for-the-sequel-of-a-lookup.md)
+- [Bug 5701: a query's note is read as a lookup's](bug-5701-a-querys-note-is-read-as-a-lookups.md)
+- [Bug 5730: a query outlives its group, which has been given up](bug-5730-a-query-outlives-its-given-up-group.md)
+- [Bug 5731: a true `ALREADY_EXISTS` becomes `ABORTED`](bug-5731-a-true-already-exists-becomes-aborted.md)
+- [Bug 5732: an erasure is refused for a group that it has not used](bug-5732-an-erasure-is-refused-for-a-group-that-it-has-not-used.md)
+- [Bug 5733: an erasure in the wrong project looks like a success](bug-5733-an-erasure-in-the-wrong-project-looks-like-a-success.md)
+- [Bug 6000: an export has a debit without its queued credit](bug-6000-an-export-has-a-debit-without-its-queued-credit.md)
+- [Bugs 6002 and 6006: a demo and a node overwrite a user's files](bug-6002-a-demo-and-a-node-overwrite-a-users-files.md)
+- [Bug 6003: a restore puts mail back without its bytes](bug-6003-a-restore-puts-mail-back-without-its-bytes.md)
+- [Bug 6004: seven minutes without the backup's store leave a gap](bug-6004-seven-minutes-without-the-store-leave-a-gap.md)
+- [Bug 6007: a query names a time that is refused](bug-6007-a-query-names-a-time-that-is-refused.md)
+- [Bugs 6008, 6001 and 6005: a cache hides a bad block from every check](bug-6008-a-cache-hides-a-bad-block-from-every-check.md)
+- [Bug 6052: a deleted user's keys can be listed](bug-6052-a-deleted-users-keys-can-be-listed.md)
+- [Bug 6053: emptying the trash makes every device begin again](bug-6053-emptying-the-trash-makes-devices-begin-again.md)
+- [Bug 6400: a retry applies a transaction twice](bug-6400-a-retry-applies-a-transaction-twice.md)
+- [Bug 6401: a later batch leaves Ruby's transaction](bug-6401-a-later-batch-leaves-rubys-transaction.md)
+- [Bug 6402: a restore begins again after the store throttles](bug-6402-a-restore-begins-again-after-the-store-throttles.md)
+- [Bug 6403: a backup takes the operator's expiring credentials](bug-6403-a-backup-takes-the-operators-expiring-credentials.md)
+- [Bug 6404: installing a new release leaves the old one](bug-6404-installing-a-new-release-leaves-the-old-one.md)
+- [Bug 6405: an offset goes wrong in Ruby's and PHP's later batches](bug-6405-an-offset-goes-wrong-in-later-batches.md)

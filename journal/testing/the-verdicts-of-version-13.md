@@ -1,9 +1,9 @@
-# The promises and their verdicts
+# The promises of version 13, and their verdicts
 
 These are all the promises of version 12's manual and of the project's goals, judged at `73561866`. An independent recorder ran nine clusters of real processes under load and 874 faults, and judged 2.5 million calls.
-[The journal](../journal/testing/the-last-record.md) has the runs and each complaint. No acknowledged write was lost, and no current read was stale.
+[The journal](the-last-record.md) has the runs and each complaint. No acknowledged write was lost, and no current read was stale.
 
-- **Broken** means that the records show a breach, or that a [known issue](known-issues.md) is one, even if the manual excepts it. A bug without "Seen" did not show in the records: its evidence is [its own entry](../journal/bugs/README.md).
+- **Broken** means that the records show a breach, or that a [known issue](../../docs/known-issues.md) is one, even if the manual excepts it. A bug without "Seen" did not show in the records: its evidence is [its own entry](../bugs/README.md).
 - **Held** speaks only of the recorded cases. A small count is weak evidence.
 
 | Id | Promise | Verdict | Recorded cases |
@@ -133,7 +133,7 @@ These are all the promises of version 12's manual and of the project's goals, ju
 | L1 | Requests within the limits work, and others get an error | Held | 2,076 |
 | L2 | A read ends within 4.5 s | **Broken**: 660, 972 | 1,241,913 |
 | L3 | A node without a majority refuses at once | **Broken**: 5402 | 12,194 |
-| L4 | Overload brings harmless refusals, and fair shares | **Broken**: 2552, 2700, 3064, 3113, 3114 | 26,920. Seen: 3064, in [both long runs of the check](../journal/testing/the-last-check-of-version-13.md) |
+| L4 | Overload brings harmless refusals, and fair shares | **Broken**: 2552, 2700, 3064, 3113, 3114 | 26,920. Seen: 3064, in [both long runs of the check](the-last-check-of-version-13.md) |
 | L5 | Memory is bounded, and does not grow with idle groups | **Broken**: 3083, 3120 | 600,000 idle groups and a flood of 600 clients stayed within the bounds |
 | L6 | Indexes never refuse a write | Held | 623 |
 | L7 | Deleted data leaves the disk within 80 minutes | **Broken**: 46, 5232 | An idle `serve` of `508ef70c` still had a value after 83 minutes |
