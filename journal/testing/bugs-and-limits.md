@@ -1,6 +1,6 @@
 # Which known issues are bugs, and which are limits
 
-*Of 35 numbers that still lose data, give a wrong answer or weaken security, 22 pass the tests for a limit, and 13 stay open bugs. Calling something a limit fixes nothing.*
+*Of 35 numbers that still lose data, give a wrong answer or weaken security, 22 pass the tests for a limit, and 13 stay open bugs. Two new numbers are open too. Calling something a limit fixes nothing.*
 
 *2027-01-10.*
 
@@ -67,6 +67,17 @@ Four more pass, because the third test looks at single requests. The server answ
 | 305 | Java applies a transaction twice if its gateway, or `serve`, crashes and stays down for 40 s. Nothing makes a gateway run under a supervisor |
 | 3100 | ndb's `IN` shows several states, with no fault at all. Google's Datastore is sent the same separate queries |
 
+## Rows that changed afterwards
+
+These were judged by their new words alone. All four are open bugs, so the two new numbers bring the count to 15.
+
+| Number | Fails test | Why |
+|---|---|---|
+| 3092 | 1 | Since the saved reserve it takes a majority of slow clocks, which assumption C still covers |
+| 4734 | 3 | A node's heartbeat is fixed. One pause of a gateway's machine can still cause a stale one |
+| 5640, new | 1, 3 | As for 4600, a balancer that sends a lookup's later request to another node is enough |
+| 6400, new | 1, 2 | A retry that reaches another gateway takes no fault beyond a lost answer. It names its previous transaction, so it does not look like a new one |
+
 ## The numbers that need no verdict
 
 | Kind | Numbers |
@@ -77,6 +88,11 @@ Four more pass, because the third test looks at single requests. The server answ
 
 ## What is missing
 
-Every open bug and every limit should keep a test that shows it. What is left of 3092, 4600, 4970 and 5285 has no test by the name `known_issue_`, and neither has the second way of 5271.
+Every open bug and every limit should keep a test that shows it. What is left of 3092, 4600, 4734, 4970, 5285, 5640 and 6400 has no test by the name `known_issue_`, and neither has the second way of 5271.
 
 Of the review's 19 numbers, 3086 and 1400 stay bugs here. What is left of 135, 307, 305, 3094 and 4970 after their fixes makes up the other five limits.
+
+## Whether old bugs have come back
+
+The 86 scripts that reproduce the bugs of `729cc945` ran once at `d5bad57c`, and 84 found their bug fixed. The other two give S3 credentials only to the command, which version 14 refuses. Copies that give them to the node, and judge the same, both passed.
+The 84 passed again on a later build, which had the fixes of disks and of bugs 5700, 5701 and 5731 to 5733, but not yet the saved reserve. The script for bug 3852 passed in the first run too, before its fix, so it is weak evidence for that.
