@@ -5,29 +5,45 @@ mod batches;
 mod deferred;
 mod strays;
 
+use futures_util::FutureExt;
+use quorate_call::{Message, Method};
 use tonic::Status;
 
 use crate::backend::{Backend, Call, PassOf};
-use quorate_call::{Message, Method};
 
-/// Has the backend answer a call.
-pub async fn call<B: Backend>(backend: &B, mut call: Call<'_, PassOf<B>>) -> Result<Message, Status> {
-    if call.method == Method::RunQuery && call.caller.library.habits().is_unexamined {
-        return Box::pin(batches::call(backend, call)).await;
+/// Has the backend answer a call. Every waiting call holds this future, and an `async fn` would keep a second copy of the call in it.
+pub fn call<'a, B: Backend>(
+    backend: &'a B,
+    call: Call<'a, PassOf<B>>,
+) -> impl Future<Output = Result<Message, Status>> {
+    match call.method {
+        Method::RunQuery | Method::Lookup if call.caller.library.habits().is_unexamined => {
+            Box::pin(read_of_unexamined_library(backend, call)).left_future()
+        }
+        _ => with_notes(backend, call).right_future(),
     }
-    let may_stray = call.method == Method::Lookup && call.caller.library.habits().is_unexamined;
-    let request = may_stray.then(|| call.request.clone());
-    if may_stray {
-        Box::pin(strays::refuse(backend, &call)).await?;
+}
+
+async fn read_of_unexamined_library<B: Backend>(
+    backend: &B,
+    call: Call<'_, PassOf<B>>,
+) -> Result<Message, Status> {
+    if call.method == Method::RunQuery {
+        return batches::call(backend, call).await;
     }
+    strays::refuse(backend, &call).await?;
+    let request = call.request.clone();
+    with_notes(backend, call).await.inspect(|reply| strays::note(&request, reply.bytes()))
+}
+
+fn with_notes<'a, B: Backend>(
+    backend: &'a B,
+    mut call: Call<'a, PassOf<B>>,
+) -> impl Future<Output = Result<Message, Status>> {
     let lookup = (call.method == Method::Lookup)
         .then(|| deferred::Lookup::begin(call.caller.library, &mut call.request));
-    let answer = backend.call(call).await;
-    if let (Some(request), Ok(reply)) = (request, &answer) {
-        strays::note(&request, reply.bytes());
-    }
-    match lookup {
+    backend.call(call).then(async |answer| match lookup {
         Some(lookup) => lookup.end(answer).await,
         None => answer,
-    }
+    })
 }
