@@ -215,7 +215,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [An independent record of the first fixes](testing/an-independent-record-of-the-first-fixes.md)
 - [An independent record of version 12](testing/an-independent-record-of-version-12.md)
 - [An operator's review: the guides from a fresh clone, and inputs that nobody had tuned to](testing/an-operators-review.md). Damaged files gave no wrong answer. The worst of the nine bugs came from doing two things in a row, such as a backup after a rollback.
-- [Which known issues are bugs, and which are limits](testing/bugs-and-limits.md). Of 35 numbers that still lose data, give a wrong answer or weaken security, 22 pass the tests for a limit, and 13 stay open bugs. Calling something a limit fixes nothing.
+- [Which known issues are bugs, and which are limits](testing/bugs-and-limits.md). Of 35 numbers that still lose data, give a wrong answer or weaken security, 22 pass the tests for a limit, and 13 stay open bugs. Two new numbers are open too. Calling something a limit fixes nothing.
 - [Bugs found by reading the glue](testing/bugs-found-by-review.md). What reading found: all of it about sizes.
 - [The review of the bugs that may have no fix](testing/bugs-that-may-have-no-fix.md)
 - [Bugs that the simulator found](testing/bugs-the-simulator-found.md). And one that it missed.
@@ -245,6 +245,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Testing the census, and the third fixes of version 13](testing/the-census-and-the-third-fixes.md). What independent tests found, what they did not reach, and the runs that failed.
 - [The excuses of version 12](testing/the-excuses-of-version-12.md). A review of `729cc945` listed 19 places where the check or the simulator excused a fault, or a test was loosened, unsteady or never run. One is gone, seven are narrower, and eleven are still there.
 - [Testing the first fixes of version 13](testing/the-first-fixes-of-version-13.md). What independent tests found in each batch of fixes, and the runs that failed.
+- [The first fixes of version 14](testing/the-first-fixes-of-version-14.md)
 - [Testing the fourth fixes of version 13](testing/the-fourth-fixes-of-version-13.md). What independent tests found, what they did not reach, and the runs that failed.
 - [The last check of version 12](testing/the-last-check-of-version-12.md). Every run of the independent review from `bea1be27` to `52453a03`, and what it found. The last code did not pass.
 - [The last check of version 13](testing/the-last-check-of-version-13.md). Two long runs of `quorate-check` on the final code found no lost write or wrong answer, but both failed. Four rolling upgrades passed.

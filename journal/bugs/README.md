@@ -776,6 +776,7 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 5640: Ruby's third request of a lookup leaves its transaction](bug-5640-rubys-third-request-of-a-lookup-leaves-its-transaction.md)
 - [Bug 5700: a get is taken for the sequel of a lookup, and is stale](bug-5700-a-get-is-taken-for-the-sequel-of-a-lookup.md)
 - [Bug 5701: a query's note is read as a lookup's](bug-5701-a-querys-note-is-read-as-a-lookups.md)
+- [Bug 5702: a snapshot read at a gateway goes backwards](bug-5702-a-snapshot-read-at-a-gateway-goes-backwards.md)
 - [Bug 5730: a query outlives its group, which has been given up](bug-5730-a-query-outlives-its-given-up-group.md)
 - [Bug 5731: a true `ALREADY_EXISTS` becomes `ABORTED`](bug-5731-a-true-already-exists-becomes-aborted.md)
 - [Bug 5732: an erasure is refused for a group that it has not used](bug-5732-an-erasure-is-refused-for-a-group-that-it-has-not-used.md)

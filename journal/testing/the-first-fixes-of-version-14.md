@@ -33,6 +33,14 @@ The recorder was changed in one way: it says that it keeps the ids of transactio
 
 Known issue 5311 showed in all four runs of the new code with faults, and in neither run of `b299f29f`. In the control it showed four times. That was not traced.
 
+## What the project's own tests found after the merges
+
+| Test | Cause |
+|---|---|
+| Two tests of the memory that waiting calls take | The wrapper that ties a read's replies together held a second copy of each call, so 27,000 calls took 147 MiB, where they had taken 104 and may take 128. It is no longer an `async fn`, and they take 114 |
+| The test of known issue 3611 | Its export had begun to succeed. [The bug's entry](../bugs/bug-3611-an-export-does-not-ride-out-a-restart.md) has its new form |
+| Two tests with Python's client | One expected bug 6053, and now expects every deletion, and `OUT_OF_RANGE` after an erasure. The other found that Python's `.proto` file lacked three new fields |
+
 ## What it did not try
 
 It did not try the refusal of version 12, erasures, the reserve of floors, or the real client libraries. Checks of disks, exports and the backup's log met only their own scripts, the check and the recorder.

@@ -71,16 +71,23 @@ def test_a_device_is_woken_and_learns_what_was_written_and_deleted(client, user,
     assert [(it.key, it["__version__"]) for it in newest.fetch(limit=1)] == [(third, version)]
 
 
-def test_a_device_that_is_too_far_behind_is_told_and_begins_again(client, user, changes_since):
+def test_a_device_learns_of_many_deletions_and_begins_again_after_an_erasure(client, user, changes_since):
     keys = deliver(client, user, range(1, 2201))
     version = changes_since(client, user, 0)[2]
     client.delete_multi(keys[:2000])
     assert changes_since(client, user, version)[0] == keys[:2000]
     client.delete_multi(keys[2000:-1])
-    with pytest.raises(exceptions.OutOfRange, match="too far behind"):
+    assert changes_since(client, user, version)[0] == keys[:-1]
+
+    order = client.key("__entity_group__", 1, parent=user)
+    with pytest.raises(exceptions.InvalidArgument, match="while it has entities"):
+        client.delete(order)
+    client.delete_multi([keys[-1], user, order])
+    keys = deliver(client, user, [1])
+    with pytest.raises(exceptions.OutOfRange, match="has been erased"):
         changes_since(client, user, version)
-    _, changed, version = changes_since(client, user, 0)
-    assert [message.key for message in changed] == keys[-1:]
+    deleted, changed, version = changes_since(client, user, 0)
+    assert (deleted, [message.key for message in changed]) == ([], keys)
     assert changes_since(client, user, version) == ([], [], version)
 
 
