@@ -47,7 +47,11 @@ impl Store {
             })
         };
         let is_final = parts.memory_of(group).metadata.damaged.get(&group).is_some_and(|it| it.is_final);
-        let is_sound = has_record && is_whole && !is_final && is_readable(rescue::secure(parts, group))?;
+        let is_sound = has_record && is_whole && !is_final;
+        if is_sound {
+            // A copy that only a cache has must not be given up, even if memory has no room to write it anew just now.
+            is_readable(rescue::secure(parts, group))?;
+        }
         Ok(Remains {
             decided: self.load_within(group, Reach::Sweep)?.decided(),
             sound_at: is_sound.then(|| view.head().applied),
