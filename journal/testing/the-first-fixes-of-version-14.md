@@ -41,6 +41,22 @@ Known issue 5311 showed in all four runs of the new code with faults, and in nei
 | The test of known issue 3611 | Its export had begun to succeed. [The bug's entry](../bugs/bug-3611-an-export-does-not-ride-out-a-restart.md) has its new form |
 | Two tests with Python's client | One expected bug 6053, and now expects every deletion, and `OUT_OF_RANGE` after an erasure. The other found that Python's `.proto` file lacked three new fields |
 
-## What it did not try
+A crash test also found [bug 5766](../bugs/bug-5766-two-segments-of-the-log-have-one-start.md), which is older than these fixes.
+
+## A second reading
+
+Another independent reader took the checks of disks, the reserve, the backup's log, the resumed restore, and all that is stored or sent before the upgrade. It also judged the tests that had changed. It ran nothing.
+
+| Finding | What became of it |
+|---|---|
+| [Bug 5760](../bugs/bug-5760-a-cached-copy-counts-as-lost-while-memory-is-full.md) | Fixed |
+| On a file system without direct reads, a check drops the kernel's pages, and so a copy that it could have rescued (5761) | It stays. Without that, the check would pass a bad disk there |
+| The promise about a gateway's order of commits left a case out (5762) | The promise, which is new, now names it |
+| Four scripts were no longer replayed with the pings that are shipped (5763) | They are again |
+| No test has the refusal of bug 4110 at version 13 any more (5764) | Not mended |
+| The test of bug 4734 stops after its first timely pause, where it used to go on (5765) | Not mended |
+| The check's demo sets `allow_repeatable_commits`, so the check does not meet the default | Not mended |
+
+## What the first test did not try
 
 It did not try the refusal of version 12, erasures, the reserve of floors, or the real client libraries. Checks of disks, exports and the backup's log met only their own scripts, the check and the recorder.

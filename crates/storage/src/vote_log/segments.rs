@@ -15,6 +15,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -93,6 +94,8 @@ pub struct SegmentLog {
     list: RwLock<BTreeMap<u64, Segment>>,
     /// Held while a segment is added, so that two never get the same range.
     adding: Mutex<()>,
+    /// An attempt to add one has failed, and has left its file. A second with the same start could hide behind that after a restart.
+    has_stray_file: AtomicBool,
 }
 
 impl SegmentLog {
@@ -109,7 +112,7 @@ impl SegmentLog {
                 Err(error) => return Err(error),
             }
         }
-        Ok(SegmentLog { folder: Some(folder.to_owned()), list: RwLock::new(list), adding: Mutex::default() })
+        Ok(SegmentLog { folder: Some(folder.to_owned()), list: RwLock::new(list), ..SegmentLog::default() })
     }
 
     fn path(&self, segment: &Segment) -> PathBuf {
@@ -231,9 +234,16 @@ impl SegmentLog {
 
     /// Adds the file that `make` puts at a path. It is used only once its name is durable.
     fn add(&self, start: u64, size: u64, make: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<Segment> {
-        make(&self.folder()?.join(Segment::name(start, start + size, false)))?;
-        sync_folder(self.folder()?)?;
-        let segment = Segment::open(self.folder()?, (start, start + size, false))?;
+        if self.has_stray_file.load(Relaxed) {
+            return Err(io::Error::other("an earlier segment of the vote log could not be added"));
+        }
+        let folder = self.folder()?;
+        let path = folder.join(Segment::name(start, start + size, false));
+        let added = make(&path)
+            .and_then(|()| sync_folder(folder))
+            .and_then(|()| Segment::open(folder, (start, start + size, false)));
+        let segment =
+            added.inspect_err(|_| self.has_stray_file.store(path.try_exists().unwrap_or(true), Relaxed))?;
         self.list.write().insert(start, segment.clone());
         Ok(segment)
     }
@@ -359,4 +369,23 @@ impl SegmentWriter {
 /// Adds the file's name to an error, by which [`Folder::diagnose`](crate::folder::Folder::diagnose) finds it.
 fn naming(path: &Path, error: io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 5766.
+    #[test]
+    fn no_segment_is_added_beside_one_whose_name_may_or_may_not_be_durable() {
+        let folder = tempfile::tempdir().unwrap();
+        let log = SegmentLog::open(folder.path()).unwrap();
+        assert!(log.add(0, BLOCK, |_| Err(ErrorKind::StorageFull.into())).is_err());
+        log.extend_beyond(0, BLOCK).expect("that failure has left no file");
+        assert!(
+            log.add(BLOCK, BLOCK, |path| File::create_new(path).and(Err(ErrorKind::Other.into()))).is_err()
+        );
+        assert!(log.extend_beyond(BLOCK, 4 * BLOCK).is_err());
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 2);
+    }
 }
