@@ -201,6 +201,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Two packets for each answer, a thread for each cold read, and what is left](speed/what-is-left-of-the-cpu.md). Fewer packets, cheaper cold reads, and why there is no vote log.
 - [What the comparison measured](speed/what-the-comparison-measured.md). Its most reads were of users that do not exist.
 - [What the new features cost those who do not use them](speed/what-the-features-cost-mail.md). `mail` before and after each of them.
+- [What the first fixes of version 14 cost](speed/what-the-first-fixes-of-version-14-cost.md). Mail shows no cost, `verify` takes 1.8 times as long, and some queries take 65 ms more during an outage.
 - [What virtual machines charge for](speed/what-virtual-machines-charge-for.md). Why the same load costs more on them.
 - [Where the CPU goes, and what did not help](speed/where-the-cpu-goes.md). A flat profile, and what did not help.
 - [Workers that share nothing, and how long they rest](speed/workers.md). One thread for each core, and why a worker rests between turns.
