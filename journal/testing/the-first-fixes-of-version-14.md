@@ -57,6 +57,17 @@ Another independent reader took the checks of disks, the reserve, the backup's l
 | The test of bug 4734 stops after its first timely pause, where it used to go on (5765) | Not mended |
 | The check's demo sets `allow_repeatable_commits`, so the check does not meet the default | Not mended |
 
+## The runs on the last code
+
+These ran side by side on `bc3b08ea`, after the whole test suite had passed in a fresh clone. None lost a write or gave a stale current read.
+
+| Run | Calls | Result |
+|---|---|---|
+| The recorder with wrong clocks | 230,994 | Only known issue 4602 |
+| The recorder with a majority that changes | 259,959 | Only known issue 4602 |
+| The recorder's rolling upgrade from `b299f29f` | 312,270 | **Failed** as before: 8 snapshot reads were refused without a majority, for no known reason. Also known issues 135, 4602, 4604, 5231 and 5311 |
+| The scripts of 6000 to 6003, 6005 to 6008, 6052, 6053, 6252, 6253, 6400, 6401 and 6403 to 6405 | | Each passed three times of three, and so did its control |
+
 ## What the first test did not try
 
 It did not try the refusal of version 12, erasures, the reserve of floors, or the real client libraries. Checks of disks, exports and the backup's log met only their own scripts, the check and the recorder.
