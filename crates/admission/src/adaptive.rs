@@ -14,11 +14,8 @@ const ACCELERATION: f64 = 0.5;
 const MAX_GROWTH: f64 = 2.5;
 /// How quickly a limit that does not bind falls back to its calm value.
 const DECAY: f64 = 0.2;
-/// A limit that a calm node does not have ends together with the excess pressure, until that has lasted for so many
-/// seconds in all. A worker admits little while it stalls, so a cut to that rate says nothing of what it can do.
-const STALLS_FORGIVEN: f64 = 1.0;
-/// Each second without such a limit earns back so much of that time.
-const FORGIVEN_PER_SECOND: f64 = 0.2;
+/// How quickly a limit falls for good: by this exponent in a second, at twice the pressure at which it gives way.
+const CUT: f64 = 3.0;
 
 /// How one limit follows the pressure.
 #[derive(Clone, Copy, Debug)]
@@ -30,8 +27,6 @@ pub struct Adaptive {
     pub max: f64,
     /// The pressure above which it falls.
     pub gives_way_at: f64,
-    /// How quickly it falls for good: by this exponent in a second, at twice that pressure.
-    pub cut: f64,
 }
 
 /// The present value of an [`Adaptive`] limit.
@@ -45,42 +40,28 @@ pub struct Level {
     last_excess: f64,
     /// For how many seconds the limit has been binding without any excess.
     growing_for: f64,
-    /// How much of [`STALLS_FORGIVEN`] has been used.
-    stalled_for: f64,
 }
 
 impl Level {
     pub fn new(rules: Adaptive) -> Level {
         let calm = rules.calm;
-        Level { rules, capacity: calm, value: calm, last_excess: 0.0, growing_for: 0.0, stalled_for: 0.0 }
+        Level { rules, capacity: calm, value: calm, last_excess: 0.0, growing_for: 0.0 }
     }
 
     pub fn value(&self) -> f64 {
         self.value
     }
 
-    /// Whether the limit is below its calm value.
-    pub fn is_cut(&self) -> bool {
-        self.value < self.rules.calm
-    }
-
     /// `usage` is how much of the limit has been used, and `is_binding` says that more was wanted.
     pub fn adjust(&mut self, pressure: f64, usage: f64, is_binding: bool, elapsed: Duration) {
-        let Adaptive { min, calm, max, gives_way_at, cut } = self.rules;
+        let Adaptive { min, calm, max, gives_way_at } = self.rules;
         let seconds = elapsed.as_secs_f64().min(0.25);
         let latest = (pressure / gives_way_at - 1.0).clamp(0.0, MAX_EXCESS);
         let excess = latest.min(std::mem::replace(&mut self.last_excess, latest));
         self.growing_for = if excess == 0.0 && is_binding { self.growing_for + seconds } else { 0.0 };
-        if excess > 0.0 {
-            self.stalled_for = (self.stalled_for + seconds).min(STALLS_FORGIVEN);
-        } else if !self.is_cut() {
-            self.stalled_for = (self.stalled_for - FORGIVEN_PER_SECOND * seconds).max(0.0);
-        }
         let relief = 1.0 + PROPORTIONAL_CUT * excess;
         let capacity = if excess > 0.0 {
-            self.capacity.min(usage * relief) * (-cut * excess * seconds).exp()
-        } else if calm.is_infinite() && self.stalled_for < STALLS_FORGIVEN {
-            calm
+            self.capacity.min(usage * relief) * (-CUT * excess * seconds).exp()
         } else if is_binding {
             self.capacity * ((FIRST_GROWTH + ACCELERATION * self.growing_for).min(MAX_GROWTH) * seconds).exp()
         } else if self.capacity > calm {

@@ -1,14 +1,12 @@
 //! A limit on the work in progress, of which no project can take all.
 
-use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::ops::{AddAssign, SubAssign};
-use std::time::Instant;
 
 use quorate_protocol::Tenant;
 use rustc_hash::FxHashMap;
 
-use crate::Limit;
+use crate::{Limit, Request};
 
 /// A project may hold this many times what is still free. One project therefore gets three quarters of a
 /// limit at most, and however many projects take all that they can, some room is left for one more.
@@ -44,22 +42,18 @@ impl SubAssign for Amount {
 pub struct Budget {
     pub max: Amount,
     pub held: Amount,
-    /// While the links are full, nothing more starts once this many bytes are held.
-    pub window: Option<usize>,
-    /// Until when a part of the window is kept for each transaction that has begun, and has not sent its commit yet.
-    pub promised: VecDeque<Instant>,
     by_tenant: FxHashMap<Tenant, Amount>,
 }
 
 impl Budget {
     pub fn new(max: Amount) -> Budget {
-        let (held, window, promised, by_tenant) = Default::default();
-        Budget { max, held, window, promised, by_tenant }
+        Budget { max, held: Amount::default(), by_tenant: FxHashMap::default() }
     }
 
-    /// What a request of so many bytes counts as. One that is larger than a project's part has that part to itself.
-    pub fn amount_of(&self, bytes: usize) -> Amount {
-        Amount { requests: 1, bytes: bytes.min(self.max.bytes / (HELD_PER_FREE + 1) * HELD_PER_FREE) }
+    /// What a request counts as. One that is larger than a project's part has that part to itself.
+    pub fn amount_of(&self, request: &Request) -> Amount {
+        let bytes = request.bytes.min(self.max.bytes / (HELD_PER_FREE + 1) * HELD_PER_FREE);
+        Amount { requests: request.takes_a_place.into(), bytes }
     }
 
     /// Checks whether a request that holds `has` may take `more`. It may not if its project would then hold more
@@ -102,7 +96,7 @@ mod tests {
     fn both_limits_hold_for_all_projects_together_and_nothing_is_left_behind() {
         let mut budget = Budget::new(Amount { requests: 2, bytes: 100 });
         let mut admit = |tenant, bytes| {
-            let (tenant, amount) = (Tenant(tenant), budget.amount_of(bytes));
+            let (tenant, amount) = (Tenant(tenant), Amount { requests: 1, bytes });
             budget.check(tenant, Amount::default(), amount, HELD_PER_FREE)?;
             budget.take(tenant, amount);
             Ok((tenant, amount))

@@ -4,25 +4,17 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Limit;
 use crate::adaptive::Adaptive;
 use crate::budget::{Amount, HELD_PER_FREE};
-use crate::load::{OVERLOADED, STRAINED};
+use crate::load::STRAINED;
 use crate::memory::Memory;
-use crate::queue::Part;
-use crate::quota::Quota;
 
-const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
-const MICROS_PER_SECOND: f64 = 1e6;
-/// The part of the time that one project may spend on each kind of large write, on a node that others use too.
-/// It does not grow with the cores, because votes wait for the disk however many cores are idle.
-const SHARE_OF_DISK: f64 = 0.25;
-/// What a project that has written nothing large lately may write at once: a message of 25 MB, and a little more.
-const BULK_BURST_MICROS: u64 = 5_500_000;
 
 /// What a client's call holds while it is in progress, beyond its request and what its connection is charged. A read
 /// takes 14.5 kB in all once the router is asking several regions.
-pub const TASK_BYTES: usize = 12 * KIB;
+pub const TASK_BYTES: usize = 12 << 10;
 
 /// What an operator's settings decide of the table.
 #[derive(Clone, Debug)]
@@ -57,15 +49,19 @@ impl Default for Settings {
 }
 
 macro_rules! classes {
-    ($($(#[$comment:meta])* $class:ident: $name:literal, $description:literal;)*) => {
+    ($($(#[$comment:meta])* $class:ident = $number:literal $(| $former:literal)*: $name:literal, $description:literal;)*) => {
         /// A kind of work that has limits of its own.
+        ///
+        /// Refusals travel between nodes of different releases, so each class has a fixed number. It also stands for the further
+        /// numbers in its row, which earlier releases send.
         #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+        #[serde(into = "u8", try_from = "u8")]
         pub enum Class {
             $($(#[$comment])* $class,)*
         }
 
         impl Class {
-            /// Every class, in the order of their numbers.
+            /// Every class, in the order of the table.
             pub const ALL: &[Class] = &[$(Class::$class,)*];
 
             /// The class's name in metrics and in error messages.
@@ -78,57 +74,54 @@ macro_rules! classes {
                 [$($description,)*][self as usize]
             }
         }
+
+        impl From<Class> for u8 {
+            fn from(class: Class) -> u8 {
+                [$($number,)*][class as usize]
+            }
+        }
+
+        impl TryFrom<u8> for Class {
+            type Error = &'static str;
+
+            fn try_from(number: u8) -> Result<Class, Self::Error> {
+                let rows = [$((Class::$class, &[$number $(, $former)*][..]),)*];
+                rows.into_iter().find(|(_, it)| it.contains(&number)).map(|(it, _)| it).ok_or("no class has this number")
+            }
+        }
     };
 }
 
 classes! {
     /// One round of reading, serving and writing on a connection whose calls are good. Costs are microseconds.
-    Connection: "connection", "clients' connections";
-    /// The same on a connection that has yet to make a good call.
-    NewConnection: "new_connection", "new connections";
-    /// The same on one that has taken too long over that.
-    Stranger: "stranger", "connections without a good call";
-    /// The same on a client's connection that has taken much time since its last good call, or has made a bad one.
-    Debtor: "debtor", "costly connections";
-    /// A client's call, from before it is decoded until it is answered. Each costs 1.
-    Call: "call", "clients' calls";
+    Connection = 0: "connection", "clients' connections";
+    /// The same on a connection that is new, or has taken much time since its last good call, or has made a bad one.
+    Stranger = 2 | 1 | 3: "stranger", "connections without a good call";
+    /// A client's call, from before it is decoded until it is answered. An ordinary one costs 1.
+    Call = 4 | 9: "call", "clients' calls";
     /// A round on a good client's connection that has many calls in progress, or whose last round was long. It comes
     /// after `Call`, so that a turn begins with the light connections whose calls it has admitted.
-    HeavyConnection: "heavy_connection", "busy connections";
-    /// A read that another worker of this node has admitted, at the worker that owns its group. Each costs 1.
-    Handoff: "handoff", "reads from its other workers";
-    /// A read or a commit that another node has passed on. Each costs 1.
-    Forwarded: "forwarded", "calls from other nodes";
+    HeavyConnection = 5: "heavy_connection", "busy connections";
+    /// A read or a commit that another node or another worker has passed on, or one group of a wide read. Each costs 1.
+    Forwarded = 7 | 6: "forwarded", "calls that are passed on";
     /// A commit of ordinary size, at the replica that puts it in the log. Costs are bytes.
-    Commit: "commit", "commits";
-    /// A call that has just been refused and has come back, before it counts as a call. Each costs 1.
-    Retry: "retry", "calls that are sent again";
+    Commit = 8: "commit", "commits";
     /// A call that has waited long for other regions. The limit keeps room for calls that need no majority.
-    Stalled: "stalled", "calls that wait for a majority";
-    /// A large request that has not been read from its socket yet. Costs are bytes.
-    Upload: "upload", "large requests";
+    Stalled = 10: "stalled", "calls that wait for a majority";
+    /// A large request before it is read from its socket, which costs its bytes, and a large commit on its way to its replica.
+    Upload = 11 | 13 | 14: "upload", "large requests";
     /// The memory of a client's call that holds more than 256 KiB, as it arrived or once it is decoded.
-    LargeCall: "large_call", "large calls";
-    /// A commit that is large or has many groups. Costs are microseconds, of all replicas together.
-    BulkWrite: "bulk_write", "large or wide commits";
-    /// A large commit, at the node that its client called.
-    LargeRoute: "large_route", "large commits on their way";
+    LargeCall = 12: "large_call", "large calls";
     /// A large commit, at the replica that puts it in the log.
-    LargeCommit: "large_commit", "large commits";
-    /// Repeating a large outcome for a request that has no use for it. Costs are microseconds.
-    LargeOutcome: "large_outcome", "repeats of large outcomes";
+    LargeCommit = 15: "large_commit", "large commits";
     /// A large reply, until it has been sent.
-    Reply: "reply", "large replies";
-    /// What reads take of the workers' time beyond the ordinary. Costs are microseconds.
-    HeavyRead: "heavy_read", "large or wide reads";
-    /// Decoding a heavy request, or compressing a large commit, in the background. Costs are microseconds.
-    Prepare: "prepare", "large or intricate requests";
-    /// A read of up to about 8 ms, in the background. Costs are microseconds.
-    MediumRead: "medium_read", "expensive reads";
-    /// A longer read, in the background. Costs are microseconds.
-    LongRead: "long_read", "long scans";
-    /// Applying an expensive entry, in the background. It is never refused. Costs are microseconds.
-    LongApply: "long_apply", "expensive transactions";
+    Reply = 17: "reply", "large replies";
+    /// A read of some milliseconds, or decoding or compressing a heavy request, on a thread of its own. Costs are microseconds.
+    Background = 20 | 18 | 19: "background", "expensive requests";
+    /// A longer read, on a thread of its own. Costs are microseconds.
+    LongRead = 21: "long_read", "long scans";
+    /// Applying an expensive entry, on a thread of its own. It is never refused. Costs are microseconds.
+    LongApply = 22 | 16: "long_apply", "expensive transactions";
 }
 
 /// Where a class is counted.
@@ -147,29 +140,23 @@ pub struct Rules {
     /// Without this, a request that finds no room in `max_in_progress` is refused at once.
     pub(crate) waits_for_room: bool,
     /// The cost that may start in one turn of the worker's event loop.
-    pub(crate) per_turn: Option<u64>,
+    pub(crate) per_turn: Option<i64>,
     /// For a class of connections: its rounds may take this much time for each unit that other work has taken.
     pub(crate) share_of_turn: Option<f64>,
-    pub(crate) quota: Option<Quota>,
+    pub(crate) rate: Option<Adaptive>,
     pub(crate) max_waiting: Amount,
-    /// A request that has waited this long is refused.
-    pub(crate) max_wait: Duration,
-    /// A request that has waited this long gives way to newer ones, so that what is served is served quickly.
-    pub(crate) late_after: Option<Duration>,
-    /// Which of the late requests goes first.
-    pub(crate) of_the_late: Part,
-    /// Refusals bring clients back, and cost nearly as much as answers. So while many are due, only a few are
-    /// sent, and the other requests are held for up to this long in case there is time to spare.
-    pub(crate) max_hold: Option<Duration>,
+    /// No request waits for longer than this, whatever its deadline.
+    pub(crate) max_wait: Option<Duration>,
+}
+
+impl Rules {
+    /// Whether a request that meets this limit may wait.
+    pub(crate) fn waits_for(&self, limit: Limit) -> bool {
+        self.waits_for_room || !matches!(limit, Limit::Requests | Limit::Bytes)
+    }
 }
 
 const UNLIMITED: Amount = Amount { requests: usize::MAX, bytes: usize::MAX };
-/// Longer than any deadline.
-const FOR_EVER: Duration = Duration::from_secs(365 * 86_400);
-
-fn millis(millis: u64) -> Duration {
-    Duration::from_millis(millis)
-}
 
 fn requests(requests: usize) -> Amount {
     Amount { requests, ..UNLIMITED }
@@ -185,33 +172,26 @@ impl Class {
         if (self as usize) <= Class::Stalled as usize { Scope::Worker } else { Scope::Node }
     }
 
-    /// The table. `docs/limits.md` describes it for operators.
+    /// The table. `docs/overload.md` describes it for operators.
     pub fn rules(self, settings: &Settings) -> Rules {
         let open = Rules {
             max_in_progress: UNLIMITED,
             waits_for_room: true,
             per_turn: None,
             share_of_turn: None,
-            quota: None,
+            rate: None,
             max_waiting: UNLIMITED,
-            max_wait: FOR_EVER,
-            late_after: None,
-            of_the_late: Part::LeastHopeless,
-            max_hold: None,
+            max_wait: None,
         };
         let mib = |usual: usize| settings.memory.cut_if_small(usual * MIB);
         let max_request_bytes = settings.max_request_bytes.unwrap_or(mib(256));
         let for_each_worker = |total: usize| (total / settings.workers).max(total.min(mib(32)));
-        let cores = settings.workers.max(4) as f64 / 32.0;
-        let share_of_cores = |burst| Some(Quota::of_cores(cores * MICROS_PER_SECOND, burst));
-        let share_of_disk = Some(Quota::of_disk(SHARE_OF_DISK * MICROS_PER_SECOND, 500_000));
 
-        let connection = Rules { max_in_progress: requests(1), ..open.clone() };
-        let slow_connection = |share: f64| Rules {
-            quota: Some(Quota::fixed(share * MICROS_PER_SECOND, millis(200))),
-            per_turn: Some(100),
+        let connection = |per_turn, share| Rules {
+            max_in_progress: requests(1),
+            per_turn: Some(per_turn),
             share_of_turn: Some(share),
-            ..connection.clone()
+            ..open.clone()
         };
         let call = Rules {
             max_in_progress: Amount {
@@ -221,105 +201,62 @@ impl Class {
             waits_for_room: false,
             per_turn: Some(128),
             max_waiting: Amount { requests: settings.max_requests, bytes: mib(64) },
-            max_wait: millis(500),
-            late_after: Some(millis(100)),
+            max_wait: Some(Duration::from_millis(3500)),
             ..open.clone()
         };
         // The calls that one project can have at a worker. With many workers, memory allows fewer than `max_requests`.
         let own_bytes = call.max_in_progress.bytes / (HELD_PER_FREE + 1) * HELD_PER_FREE;
         let places = settings.max_requests.min((own_bytes / TASK_BYTES).max(1));
         // What a link's bulk connections carry in a round trip is 12 MiB, and one project may use all of that.
-        let large_commit = |max_wait| Rules { max_in_progress: bytes(16 * MIB), max_wait, ..open.clone() };
-        let background = |threads, burst| Rules {
-            max_in_progress: requests(threads),
-            quota: share_of_cores(burst),
+        let large = Rules { max_in_progress: bytes(16 * MIB), max_wait: call.max_wait, ..open.clone() };
+        // A thread may take 64 MiB, so a small node has fewer.
+        let threads = |of_one_project| Rules {
+            max_in_progress: requests(Amount::with_room_for_others(
+                settings.memory.cut_if_small(of_one_project).max(2),
+            )),
             max_waiting: Amount { requests: 8192, bytes: mib(64) },
             ..open.clone()
         };
-        let at_once = |max_in_progress| Rules { max_in_progress, max_wait: Duration::ZERO, ..open.clone() };
+        let at_once = |max_in_progress| Rules { max_in_progress, waits_for_room: false, ..open.clone() };
 
         match self {
-            Class::Connection | Class::HeavyConnection => {
-                Rules { per_turn: Some(2000), share_of_turn: Some(0.25), ..connection }
-            }
-            Class::NewConnection => slow_connection(0.3),
-            Class::Stranger => slow_connection(0.05),
-            Class::Debtor => slow_connection(0.2),
-            Class::Call => Rules {
-                // A waiting call costs a few KB and no time. The memory of its connection limits its bytes.
-                max_waiting: requests(settings.max_requests.saturating_mul(24)),
-                max_hold: Some(Duration::from_secs(10)),
-                ..call
-            },
-            Class::Handoff => {
-                Rules { max_in_progress: UNLIMITED, max_waiting: UNLIMITED, per_turn: Some(256), ..call }
-            }
+            Class::Connection | Class::HeavyConnection => connection(2000, 0.25),
+            Class::Stranger => connection(250, 0.5),
+            // A waiting call costs a few KB and no time. The memory of its connection limits its bytes.
+            Class::Call => Rules { max_waiting: requests(settings.max_requests.saturating_mul(24)), ..call },
             Class::Forwarded => {
                 let bytes = (mib(128) / settings.workers).clamp(16 * MIB, mib(64));
-                Rules { per_turn: Some(256), max_waiting: Amount { bytes, ..call.max_waiting }, ..call }
+                Rules { per_turn: Some(256), max_waiting: Amount { bytes, ..UNLIMITED }, ..call }
             }
             Class::Commit => Rules {
                 // Each of them may be in the queues of all its partition's links.
                 max_in_progress: bytes(for_each_worker(mib(64))),
                 per_turn: None,
-                quota: Some(Quota::adaptive(
-                    Adaptive {
-                        min: (400 * KIB / settings.workers) as f64,
-                        calm: f64::INFINITY,
-                        max: f64::INFINITY,
-                        gives_way_at: OVERLOADED,
-                        cut: 0.05,
-                    },
-                    millis(50),
-                )),
                 // These hold their calls' places, and must leave some for new calls.
                 max_waiting: requests(places.div_ceil(3)),
                 ..call
             },
-            // They start as the window of `retries` allows.
-            Class::Retry => Rules {
-                max_waiting: requests(settings.max_requests.saturating_mul(8)),
-                max_wait: Duration::from_secs(10),
-                // All of them are slow already. In this order a short overload fails none.
-                of_the_late: Part::MostUrgent,
-                ..open
-            },
             Class::Stalled => at_once(requests(Amount::with_room_for_others(places.div_ceil(4)))),
             Class::Upload => Rules {
                 // Much of their cost comes seconds later, with compaction, so a flood must not start quickly.
-                quota: Some(Quota::adaptive(
-                    Adaptive {
-                        min: 2e6 + 1e6 * settings.workers as f64,
-                        calm: 8e6 + 1e6 * settings.workers as f64,
-                        max: 1e10,
-                        gives_way_at: STRAINED,
-                        cut: 3.0,
-                    },
-                    millis(250),
-                )),
+                rate: Some(Adaptive {
+                    min: 2e6 + 1e6 * settings.workers as f64,
+                    calm: 8e6 + 1e6 * settings.workers as f64,
+                    max: 1e10,
+                    gives_way_at: STRAINED,
+                }),
                 max_waiting: requests(settings.max_requests.div_ceil(16)),
-                // A refusal only brings the same bytes back, so they wait for longer than other requests.
-                max_wait: millis(3000),
-                late_after: Some(Duration::ZERO),
-                ..open
+                ..large
             },
             Class::LargeCall => at_once(bytes(max_request_bytes)),
-            Class::BulkWrite => {
-                let quota = Some(Quota::of_disk(SHARE_OF_DISK * MICROS_PER_SECOND, BULK_BURST_MICROS));
-                Rules { quota, max_waiting: bytes(mib(64)), ..open }
-            }
-            Class::LargeRoute => large_commit(millis(3500)),
             // A longer wait would make the router try another region as well.
-            Class::LargeCommit => large_commit(millis(700)),
-            Class::LargeOutcome => Rules { quota: share_of_disk, ..at_once(UNLIMITED) },
+            Class::LargeCommit => Rules { max_wait: Some(Duration::from_millis(700)), ..large },
             // One project must be able to hold the 32 MiB that an aggregation may gather.
             Class::Reply => at_once(bytes(mib(128).max(64 * MIB))),
-            Class::HeavyRead => Rules { quota: share_of_cores(750_000), ..open },
-            Class::Prepare => background(4, 500_000),
             // Many of these wait for the disk.
-            Class::MediumRead => background(8, 500_000),
-            Class::LongRead => background(4, 2_000_000),
-            Class::LongApply => Rules { max_in_progress: requests(3), quota: share_of_disk, ..open },
+            Class::Background => threads(6),
+            Class::LongRead => threads(3),
+            Class::LongApply => Rules { max_waiting: UNLIMITED, ..threads(2) },
         }
     }
 }

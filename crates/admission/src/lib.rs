@@ -6,13 +6,14 @@
 //!
 //! - by what is **in progress**, in requests and in bytes, of which no project may take all (`budget`);
 //! - by what starts in one **turn** of a worker's event loop, so that votes and pings never wait for long;
-//! - by a **quota** for each project in each second (`quota`), which for some classes follows the load (`adaptive`);
-//! - by a **window** of the commits that full `links` or full cores can carry.
+//! - by a **window** of the commits that full `links`, full cores or a slow disk can carry;
+//! - by a `rate` that follows the load (`adaptive`), which only large requests have.
 //!
-//! What cannot start waits in the class's `queue`, or gets a [`Rejected`] that names the limit.
+//! What cannot start waits in the class's `queue` if it will start in time, and otherwise gets a [`Rejected`] that names the
+//! limit. In every queue, the project that has used least goes next.
 //!
 //! This crate does no I/O and reads no clock. It is told the time, so its tests simulate minutes of overload in
-//! milliseconds. `docs/limits.md` describes the same table for operators.
+//! milliseconds. `docs/overload.md` describes the same table for operators.
 //!
 //! ```
 //! use std::time::Instant;
@@ -34,19 +35,18 @@ mod adaptive;
 mod budget;
 mod class;
 mod controller;
+mod gate;
 mod limit;
 mod links;
 mod load;
 mod memory;
 mod queue;
-mod quota;
+mod rate;
 mod request;
-mod retries;
 
 pub use class::{Class, Rules, Scope, Settings, TASK_BYTES};
-pub use controller::{CatchUpWindows, Controller};
+pub use controller::{Backlog, CatchUpWindows, Controller, WORK_PER_CALL};
 pub use limit::Limit;
 pub use load::{Load, StandingDelay};
 pub use memory::Memory;
-pub use quota::project_mark;
 pub use request::{Decision, Grant, Priority, Rejected, Request};

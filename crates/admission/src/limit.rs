@@ -11,7 +11,7 @@ pub enum Limit {
     Bytes,
     /// The worker was too busy to give it a turn in time.
     Turn,
-    /// The project has used up its quota.
+    /// The project sends faster than the node works off what it has sent.
     Quota,
     /// The queue was full.
     Queue,

@@ -14,6 +14,8 @@ use std::time::Duration;
 
 use quorate_protocol::{LinkLoad, LinkState, MAX_REGIONS};
 
+use crate::load::OVERLOADED;
+
 /// The links are busy for some seconds after the queue to the best majority has been so many seconds long.
 const BUSY: f64 = 0.005;
 const BUSY_FOR: f64 = 3.0;
@@ -68,6 +70,7 @@ pub struct LinkWindow {
     stays_busy_for: f64,
     stays_saturated_for: f64,
     of_majority: f64,
+    last_pressure: f64,
     paths: [Path; MAX_REGIONS],
 }
 
@@ -134,7 +137,14 @@ impl LinkWindow {
     }
 
     /// `held` is the bytes in progress, and `is_binding` says that commits have had to wait since the last call.
-    pub fn adjust(&mut self, load: &LinkLoad, held: usize, is_binding: bool, elapsed: Duration) {
+    pub fn adjust(
+        &mut self,
+        load: &LinkLoad,
+        pressure: f64,
+        held: usize,
+        is_binding: bool,
+        elapsed: Duration,
+    ) {
         let (seconds, mut queues) = (elapsed.as_secs_f64().min(0.25), vec![0.0]);
         let window = self.episode.as_ref().map(|episode| episode.bytes);
         for ((path, delay), is_saturated) in self.paths.iter_mut().zip(load.delays).zip(load.are_saturated) {
@@ -148,8 +158,11 @@ impl LinkWindow {
         queues.sort_by(f64::total_cmp);
         // Nobody waits for a slower minority, which stands aside instead (bug 2550).
         let of_majority = queues.get(load.needed).copied().unwrap_or(0.0);
-        let is_saturated =
-            load.is_saturated || load.are_saturated.iter().filter(|&&it| it).count() > load.needed;
+        // One long delay is a hiccup, so the smaller of the last two pressures counts.
+        let pressure = pressure.min(std::mem::replace(&mut self.last_pressure, pressure));
+        let is_saturated = pressure > OVERLOADED
+            || load.is_saturated
+            || load.are_saturated.iter().filter(|&&it| it).count() > load.needed;
         self.of_majority = of_majority;
         self.stays_busy_for = if of_majority > BUSY { BUSY_FOR } else { self.stays_busy_for - seconds };
         self.stays_saturated_for =
@@ -163,6 +176,8 @@ impl LinkWindow {
             ),
             false => (FULL, TARGET, MIN_BYTES),
         };
+        // The worker's own turns, its pool and its disk are queues on a commit's way too.
+        let of_majority = of_majority.max(pressure / OVERLOADED * TARGET_OF_CORES);
         if of_majority > full && self.episode.is_none() {
             // The queue has already swollen what is in progress.
             let bytes = held as f64 * (USUAL_COMMIT + full) / (USUAL_COMMIT + of_majority);

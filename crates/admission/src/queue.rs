@@ -1,11 +1,14 @@
-//! The requests of one class that wait to start.
+//! The requests of one class that wait to start. Every class has this one kind of queue, with two rules.
 //!
-//! Each project has a *flow* for each [`Priority`], and flows take turns, so a flood delays only itself. Within a
-//! flow, requests start in the order of their arrival. Those that have become *late* start only when no other can,
-//! the least hopeless first. So during an overload the requests that are served are served quickly, and after it
-//! new requests do not wait behind its backlog.
+//! **The project that has used least goes next.** Each project has a *flow* for each [`Priority`], whose requests start in the
+//! order of their arrival. A flow is charged what its work costs, but only while somebody waits. So a flood delays only itself,
+//! and a project that has the node nearly to itself is not slowed. This is start-time fair queueing.
+//!
+//! **A request joins only if it will start in time,** as far as the queue's length and pace can tell. A burst that the callers'
+//! deadlines can absorb therefore fails nothing. A queue that keeps refusing absorbs nothing, and only adds delay. So each refusal
+//! shortens the wait that its flow allows, and an overload that lasts leaves no backlog behind.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use quorate_protocol::Tenant;
@@ -16,13 +19,19 @@ use crate::{Priority, Request};
 /// Projects beyond this many share flows, since a client without a token can make up their names. They are spread over
 /// as many flows again. If all shared one, each would wait hundreds of times as long as the others (bug 842).
 const MAX_FLOWS: usize = 256;
+/// Refusals shorten a flow's wait to no less than this. The pace is counted in periods of the same length.
+const SHORT_WAIT: Duration = Duration::from_millis(250);
+/// A flow that has waited for less than this may have met only a hiccup, and the pace says nothing about it.
+const PACE_KNOWN_AFTER: Duration = Duration::from_secs(1);
+/// The seconds for which a queue remembers its best pace, and the most by which refusals shorten a wait.
+const MEMORY: f64 = 4.0;
 
 /// A request that waits, and the caller's means of answering it.
 pub struct Waiter<W> {
     pub request: Request,
     pub since: Instant,
     /// It must not start after this time.
-    pub until: Instant,
+    pub until: Option<Instant>,
     pub token: W,
 }
 
@@ -30,173 +39,173 @@ impl<W> Waiter<W> {
     fn amount(&self) -> Amount {
         Amount { requests: 1, bytes: self.request.bytes }
     }
+
+    pub fn has_expired(&self, now: Instant) -> bool {
+        self.until.is_some_and(|until| now >= until)
+    }
 }
 
 struct Flow<W> {
     key: (Tenant, Priority),
-    timely: VecDeque<Waiter<W>>,
-    /// By deadline, and then by a number that tells them apart.
-    late: BTreeMap<(Instant, u64), Waiter<W>>,
+    waiters: VecDeque<Waiter<W>>,
     amount: Amount,
-}
-
-/// Where in a flow a request is taken from.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Part {
-    Timely,
-    /// The late one with the most time left.
-    LeastHopeless,
-    /// The late one with the least.
-    MostUrgent,
+    /// What it has been charged, on the scale of [`Queue::served`].
+    used: u64,
+    began: Instant,
+    /// The seconds by which its refusals have shortened the wait that it allows.
+    shortened_by: f64,
 }
 
 pub struct Queue<W> {
-    /// The flow whose turn is next comes first.
-    flows: VecDeque<Flow<W>>,
+    /// Of those that have used the same, the first goes next.
+    flows: Vec<Flow<W>>,
     amount: Amount,
-    last_number: u64,
-    /// When a request that is no part of a flood last became late.
-    pub fell_behind: Option<Instant>,
+    /// What the flow that was served last had used. A flow that has been idle begins here, so it cannot save up.
+    served: u64,
+    /// The most requests that have started in a second lately. An error on the high side only makes a refusal late, and one on
+    /// the low side would fail a call that could have been served.
+    pace: f64,
+    /// When the present period began, and how many requests have started in it.
+    period: (Instant, usize),
 }
 
 impl<W> Queue<W> {
-    pub fn new() -> Queue<W> {
-        Queue { flows: VecDeque::new(), amount: Amount::default(), last_number: 0, fell_behind: None }
+    pub fn new(now: Instant) -> Queue<W> {
+        Queue { flows: Vec::new(), amount: Amount::default(), served: 0, pace: 0.0, period: (now, 0) }
     }
 
     pub fn len(&self) -> usize {
         self.amount.requests
     }
 
-    /// Whether any request waits that is late.
-    pub fn has_late(&self) -> bool {
-        self.flows.iter().any(|flow| !flow.late.is_empty())
+    /// The first request of each flow, and all that waits in that flow.
+    pub fn heads(&self) -> impl Iterator<Item = (&Waiter<W>, Amount)> {
+        self.flows.iter().filter_map(|flow| Some((flow.waiters.front()?, flow.amount)))
     }
 
-    /// The same, leaving out those that are late only behind their own connections' backlog.
-    pub fn has_late_beside_bulk(&self) -> bool {
-        self.flows.iter().any(|flow| flow.key.1 != Priority::Bulk && !flow.late.is_empty())
+    fn key_of(&self, &Request { tenant, priority, .. }: &Request) -> (Tenant, Priority) {
+        let has_own =
+            self.flows.len() < MAX_FLOWS || self.flows.iter().any(|it| it.key == (tenant, priority));
+        (if has_own { tenant } else { Tenant(tenant.0 % MAX_FLOWS as u64) }, priority)
     }
 
-    /// Whether any request waits that is not late.
-    pub fn has_timely(&self) -> bool {
-        self.flows.iter().any(|flow| !flow.timely.is_empty())
+    fn find(&self, request: &Request) -> Option<usize> {
+        let key = self.key_of(request);
+        self.flows.iter().position(|flow| flow.key == key)
+    }
+
+    fn flow_of(&mut self, now: Instant, request: &Request) -> &mut Flow<W> {
+        let place = self.find(request).unwrap_or_else(|| {
+            let (key, (waiters, amount, shortened_by)) = (self.key_of(request), Default::default());
+            self.flows.push(Flow { key, waiters, amount, used: self.served, began: now, shortened_by });
+            self.flows.len() - 1
+        });
+        &mut self.flows[place]
     }
 
     /// Whether a new request would have to queue behind an earlier one of its own flow.
     pub fn has_ahead_of(&self, request: &Request) -> bool {
-        self.flows
-            .iter()
-            .any(|flow| flow.key == (request.tenant, request.priority) && !flow.timely.is_empty())
+        self.len() > 0 && self.find(request).is_some_and(|place| self.flows[place].amount.requests > 0)
     }
 
-    /// The projects that have at least so many requests or so many bytes waiting, the first since before `moment`.
-    pub fn backlogged(&self, least: Amount, moment: Instant) -> impl Iterator<Item = Tenant> {
-        let is_old = move |flow: &Flow<W>| flow.timely.front().is_some_and(|first| first.since < moment);
-        self.flows
-            .iter()
-            .filter(move |flow| {
-                (flow.amount.requests >= least.requests || flow.amount.bytes >= least.bytes) && is_old(flow)
-            })
-            .map(|flow| flow.key.0)
+    /// Whether a request that joined now would start before `until`. One that finishes earlier work is always worth its place.
+    pub fn is_in_time(&self, now: Instant, request: &Request, until: Instant) -> bool {
+        let Some(flow) = self.find(request).map(|place| &self.flows[place]) else { return true };
+        let ahead: usize = self.flows.iter().map(|it| it.amount.requests.min(flow.amount.requests)).sum();
+        let time = until.saturating_duration_since(now).as_secs_f64();
+        let allowed = (time - flow.shortened_by).max(time.min(SHORT_WAIT.as_secs_f64()));
+        request.priority == Priority::Prepaid
+            || now < flow.began + PACE_KNOWN_AFTER
+            || ahead as f64 <= allowed * self.pace
+    }
+
+    /// Takes note that a request has started, whether or not it has waited.
+    pub fn note_start(&mut self, request: &Request) {
+        self.period.1 += usize::from(request.priority != Priority::Prepaid);
+    }
+
+    /// Takes note of a refusal. Its caller will probably come back, so it counts as if it were still ahead of the others.
+    pub fn note_refusal(&mut self, request: &Request) {
+        if let Some(flow) = self.find(request).map(|place| &mut self.flows[place]) {
+            flow.shortened_by = (flow.shortened_by + 1.0 / self.pace.max(1.0)).min(MEMORY);
+        }
+    }
+
+    /// Charges the request's cost to its flow.
+    pub fn charge(&mut self, now: Instant, request: &Request) {
+        if self.len() > 0 {
+            let served = self.served;
+            let flow = self.flow_of(now, request);
+            flow.used = flow.used.max(served) + request.cost.max(1);
+        }
     }
 
     pub fn push(&mut self, waiter: Waiter<W>) {
-        let Request { tenant, priority, .. } = waiter.request;
-        let find = |key| self.flows.iter().position(|flow| flow.key == key);
-        let has_own = self.flows.len() < MAX_FLOWS || find((tenant, priority)).is_some();
-        let key = (if has_own { tenant } else { Tenant(tenant.0 % MAX_FLOWS as u64) }, priority);
-        let place = find(key).unwrap_or_else(|| {
-            let (timely, late, amount) = Default::default();
-            self.flows.push_back(Flow { key, timely, late, amount });
-            self.flows.len() - 1
-        });
         self.amount += waiter.amount();
-        self.flows[place].amount += waiter.amount();
-        self.flows[place].timely.push_back(waiter);
+        let flow = self.flow_of(waiter.since, &waiter.request);
+        flow.amount += waiter.amount();
+        flow.waiters.push_back(waiter);
     }
 
-    /// While the queue holds more than `max`, removes a request from the flow that holds most: its most hopeless
-    /// if any is late, and otherwise its newest. A request that is alone always fits.
+    /// Removes the first request of the flow that has used least, of those whose first request `may_go`.
+    pub fn pop(&mut self, may_go: impl Fn(&Waiter<W>) -> bool) -> Option<Waiter<W>> {
+        let ready = self.flows.iter().enumerate().filter(|(_, it)| it.waiters.front().is_some_and(&may_go));
+        let (place, _) = ready.min_by_key(|(_, flow)| flow.used)?;
+        self.served = self.served.max(self.flows[place].used);
+        let waiter = self.flows[place].waiters.pop_front()?;
+        Some(self.removed(place, waiter))
+    }
+
+    /// While the queue holds more than `max`, removes the newest request of the flow that holds most. A request that is alone
+    /// always fits, and so does one that finishes earlier work.
     pub fn pop_excess(&mut self, max: Amount) -> Option<Waiter<W>> {
         let part: fn(&Flow<W>) -> usize = match self.amount {
             Amount { requests, .. } if requests > max.requests => |flow| flow.amount.requests,
             Amount { requests: 2.., bytes } if bytes > max.bytes => |flow| flow.amount.bytes,
             _ => return None,
         };
-        let (place, flow) = self.flows.iter_mut().enumerate().max_by_key(|(_, flow)| part(flow))?;
-        let waiter = flow.late.pop_first().map(|(_, waiter)| waiter).or_else(|| flow.timely.pop_back())?;
+        let others = self.flows.iter_mut().enumerate().filter(|(_, flow)| flow.key.1 != Priority::Prepaid);
+        let (place, flow) = others.max_by_key(|(_, flow)| part(flow))?;
+        let waiter = flow.waiters.pop_back()?;
         Some(self.removed(place, waiter))
     }
 
-    /// Removes the next request of that part that `may_go`, from the first flow that has one. The flow goes last.
-    pub fn pop(&mut self, part: Part, mut may_go: impl FnMut(&Waiter<W>) -> bool) -> Option<Waiter<W>> {
-        let place = self.flows.iter().position(|flow| match part {
-            Part::Timely => flow.timely.front().is_some_and(&mut may_go),
-            Part::LeastHopeless => flow.late.values().next_back().is_some_and(&mut may_go),
-            Part::MostUrgent => flow.late.values().next().is_some_and(&mut may_go),
-        })?;
-        let mut flow = self.flows.remove(place)?;
-        let waiter = match part {
-            Part::Timely => flow.timely.pop_front(),
-            Part::LeastHopeless => flow.late.pop_last().map(|(_, waiter)| waiter),
-            Part::MostUrgent => flow.late.pop_first().map(|(_, waiter)| waiter),
-        };
-        self.flows.push_back(flow);
-        Some(self.removed(self.flows.len() - 1, waiter?))
-    }
-
-    /// Removes a late request whose deadline is the nearest of its flow's, if it `is_due`.
-    pub fn pop_hopeless(&mut self, is_due: impl Fn(&Waiter<W>) -> bool) -> Option<Waiter<W>> {
-        let place = (self.flows.iter()).position(|flow| flow.late.values().next().is_some_and(&is_due))?;
-        let (_, waiter) = self.flows[place].late.pop_first()?;
-        Some(self.removed(place, waiter))
-    }
-
-    /// Removes the requests whose callers have left.
-    pub fn remove_abandoned(&mut self, has_left: impl Fn(&W) -> bool) {
-        for Flow { timely, late, amount, .. } in &mut self.flows {
-            let mut stays = |waiter: &Waiter<W>| {
-                let stays = !has_left(&waiter.token);
-                if !stays {
-                    *amount -= waiter.amount();
-                    self.amount -= waiter.amount();
-                }
-                stays
-            };
-            timely.retain(&mut stays);
-            late.retain(|_, waiter| stays(waiter));
-        }
-        self.flows.retain(|flow| flow.amount.requests > 0);
-    }
-
-    /// Makes those requests late that have waited for `late_after`, or whose time has run out.
-    pub fn age(&mut self, now: Instant, late_after: Option<Duration>) {
-        let is_late = |waiter: &Waiter<W>| {
-            now >= waiter.until
-                || waiter.request.priority == Priority::Late
-                || late_after.is_some_and(|after| now >= waiter.since + after)
-        };
-        for flow in self.flows.iter_mut().filter(|flow| flow.timely.iter().any(is_late)) {
-            for waiter in std::mem::take(&mut flow.timely) {
-                if is_late(&waiter) {
-                    self.last_number += 1;
-                    self.fell_behind =
-                        Some(now).filter(|_| flow.key.1 != Priority::Bulk).or(self.fell_behind);
-                    flow.late.insert((waiter.until, self.last_number), waiter);
-                } else {
-                    flow.timely.push_back(waiter);
+    /// Removes all requests that `must_leave`.
+    pub fn remove(&mut self, must_leave: impl Fn(&Waiter<W>) -> bool) -> Vec<Waiter<W>> {
+        let mut removed = Vec::new();
+        for place in 0..self.flows.len() {
+            if self.flows[place].waiters.iter().any(&must_leave) {
+                for waiter in std::mem::take(&mut self.flows[place].waiters) {
+                    match must_leave(&waiter) {
+                        true => removed.push(self.removed(place, waiter)),
+                        false => self.flows[place].waiters.push_back(waiter),
+                    }
                 }
             }
         }
+        removed
+    }
+
+    /// Measures the pace, and forgets the flows that no longer matter.
+    pub fn tick(&mut self, now: Instant) {
+        let (elapsed, is_waited_for) = (now.saturating_duration_since(self.period.0), self.len() > 0);
+        if elapsed >= SHORT_WAIT {
+            let (seconds, (_, started)) =
+                (elapsed.as_secs_f64(), std::mem::replace(&mut self.period, (now, 0)));
+            // While nobody waits, what starts is only what has come.
+            let kept = if is_waited_for { (-seconds / MEMORY).exp() } else { 1.0 };
+            self.pace = (self.pace * kept).max(started as f64 / seconds);
+            self.flows.iter_mut().for_each(|it| it.shortened_by = (it.shortened_by - seconds / 2.0).max(0.0));
+        }
+        let served = self.served;
+        self.flows.retain(|it| {
+            it.amount.requests > 0 || it.shortened_by > 0.0 || (is_waited_for && it.used > served)
+        });
     }
 
     fn removed(&mut self, place: usize, waiter: Waiter<W>) -> Waiter<W> {
         self.amount -= waiter.amount();
         self.flows[place].amount -= waiter.amount();
-        if self.flows[place].amount.requests == 0 {
-            self.flows.remove(place);
-        }
         waiter
     }
 }

@@ -18,15 +18,17 @@ pub struct Request {
     pub tenant: Tenant,
     /// The memory that it holds, both while it waits and while it is in progress.
     pub bytes: usize,
-    /// What starting it takes from the turn and from its project's quota, in the unit of its class.
+    /// Whether it counts as one of the class's requests in progress.
+    pub takes_a_place: bool,
+    /// What it takes from the turn, and what its project is charged in the queue, in the unit of its class.
     pub cost: u64,
     /// How it queues.
     pub priority: Priority,
-    /// It is refused if it has not started by then. The class has a limit on waiting too.
+    /// When the work must have ended. It waits for three quarters of that time at most, and its class may allow less.
     pub deadline: Option<Instant>,
 }
 
-/// How a request queues. Each project has a queue for each priority, and those queues take turns.
+/// How a request queues. Each project has a flow for each priority, and the flow that has used least goes next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
     /// The usual case.
@@ -35,20 +37,32 @@ pub enum Priority {
     Bulk,
     /// It finishes something that has waited already, such as a transaction. It is charged, but waits only for room.
     Prepaid,
-    /// It has waited in vain before, so it is late from the start.
-    Late,
 }
 
 impl Request {
     /// A request of normal priority that holds no memory, costs nothing yet, and has no deadline of its own.
     pub fn new(class: Class, tenant: Tenant) -> Request {
-        Request { class, tenant, bytes: 0, cost: 0, priority: Priority::Normal, deadline: None }
+        Request {
+            class,
+            tenant,
+            bytes: 0,
+            takes_a_place: true,
+            cost: 0,
+            priority: Priority::Normal,
+            deadline: None,
+        }
     }
 
     /// The same request, holding so much memory.
     #[must_use]
     pub fn holding(self, bytes: usize) -> Request {
         Request { bytes, ..self }
+    }
+
+    /// The same request, for work that has its place elsewhere and waits only for its turn.
+    #[must_use]
+    pub fn passing(self) -> Request {
+        Request { takes_a_place: false, ..self }
     }
 
     /// The same request, with this cost.
@@ -88,7 +102,15 @@ pub enum Decision {
 pub struct Grant {
     pub(crate) class: Class,
     pub(crate) tenant: Tenant,
+    pub(crate) priority: Priority,
     pub(crate) amount: Amount,
+}
+
+impl Grant {
+    /// What to [charge](crate::Controller::charge) for a cost of this work that was not known when it was admitted.
+    pub fn costing(&self, cost: u64) -> Request {
+        Request::new(self.class, self.tenant).with(self.priority).costing(cost)
+    }
 }
 
 /// A refusal. It is displayed as the end of a sentence that begins "the node refused this call because".
@@ -111,7 +133,7 @@ impl Rejected {
     /// Whether another region might serve the request. Limits on hot groups and on expensive work hold anywhere,
     /// and the way to another region leads over the same links.
     pub fn is_local(&self) -> bool {
-        matches!(self.class, Class::Call | Class::Handoff | Class::Forwarded | Class::Commit)
+        matches!(self.class, Class::Call | Class::Forwarded | Class::Commit)
             && !matches!(self.limit, Limit::GroupQueue | Limit::Links)
     }
 }
@@ -123,7 +145,7 @@ impl fmt::Display for Rejected {
             Limit::Requests => write!(f, "it has too many requests in progress among its {what}"),
             Limit::Bytes => write!(f, "it has too many requests in progress for the memory of its {what}"),
             Limit::Turn => write!(f, "it is overloaded, and had no time for more {what}"),
-            Limit::Quota => write!(f, "this project has reached the limit of its share for {what}"),
+            Limit::Quota => write!(f, "this project is sending more {what} than it keeps up with"),
             Limit::Queue => write!(f, "its queue of {what} is full"),
             Limit::GroupQueue => write!(f, "this entity group has too many requests in progress"),
             Limit::Links => write!(f, "its links to the other regions are too full for more {what}"),

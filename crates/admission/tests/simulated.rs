@@ -1,5 +1,6 @@
 //! Admission control with simulated time: single limits first, and then a whole worker under overload.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use quorate_admission::*;
@@ -48,10 +49,6 @@ impl Rig {
             }
         }
         self.controller.take_decided().into_iter().map(|(_, answer)| answer).collect()
-    }
-
-    fn note(&mut self, tenant: Tenant) {
-        self.controller.note_project(self.now, tenant, Duration::ZERO);
     }
 }
 
@@ -103,7 +100,7 @@ fn wide_requests_narrow_before_ordinary_ones_are_refused() {
 #[test]
 fn a_large_commit_waits_for_room_and_lets_other_projects_by() {
     let mut rig = Rig::new(Settings::default());
-    let commit = |tenant, mib| Request::new(Class::LargeRoute, tenant).holding(mib * MIB);
+    let commit = |tenant, mib| Request::new(Class::Upload, tenant).with(Priority::Prepaid).holding(mib * MIB);
     let first = rig.fill(commit(GREEDY, 9));
     assert!(matches!(rig.admit(commit(GREEDY, 100)), Decision::Queued));
     assert!(matches!(rig.admit(commit(MODEST, 3)), Decision::Admitted(_)));
@@ -202,7 +199,7 @@ fn a_flood_of_calls_starts_a_turn_at_a_time_and_more_slowly_while_connections_wa
 
 #[test]
 fn costly_connections_get_one_round_in_a_turn_and_leave_light_ones_theirs() {
-    for class in [Class::HeavyConnection, Class::NewConnection, Class::Stranger, Class::Debtor] {
+    for class in [Class::HeavyConnection, Class::Stranger] {
         let (mut rig, round) = (Rig::new(Settings::default()), Request::new(class, Tenant::default()));
         let first = rig.fill(round.costing(2000)).pop().unwrap();
         rig.controller.release(rig.now, first);
@@ -226,7 +223,7 @@ fn beside_other_work(class: Class, other_work: Duration) -> (Duration, Duration)
         rig.now += other_work;
         for (since, grant) in admitted {
             (longest_wait, rig.now) = (longest_wait.max(rig.now - since), rig.now + took);
-            rig.controller.charge(rig.now, class, Tenant::default(), took.as_micros() as u64);
+            rig.controller.charge(rig.now, round.costing(took.as_micros() as u64));
             rig.controller.release(rig.now, grant.unwrap());
             assert!(matches!(rig.admit(round), Decision::Queued));
         }
@@ -240,27 +237,22 @@ fn beside_other_work(class: Class, other_work: Duration) -> (Duration, Duration)
 /// Bug 965. With one round in a turn, each connection would wait for 15 s.
 #[test]
 fn connections_keep_their_share_of_a_worker_whose_turns_are_long() {
-    for class in [Class::Connection, Class::HeavyConnection, Class::NewConnection, Class::Debtor] {
+    for class in [Class::Connection, Class::HeavyConnection, Class::Stranger] {
         let (wait, turn) = beside_other_work(class, millis(50));
         assert!(wait < millis(1200) && turn < millis(100), "{class:?} waited {wait:?}, in turns of {turn:?}");
     }
-    let (wait, turn) = beside_other_work(Class::Stranger, millis(50));
-    assert!(wait < millis(5000) && turn < millis(60), "strangers waited {wait:?}, in turns of {turn:?}");
 }
 
 #[test]
 fn connections_lengthen_neither_a_short_turn_nor_one_that_follows_a_long_halt() {
-    assert!(beside_other_work(Class::NewConnection, millis(1)).1 <= Duration::from_micros(1500));
-    assert!(beside_other_work(Class::NewConnection, millis(5000)).1 < millis(5100));
+    assert!(beside_other_work(Class::Stranger, millis(1)).1 <= Duration::from_micros(1500));
+    assert!(beside_other_work(Class::Stranger, millis(5000)).1 < millis(5100));
 }
 
-/// Connections arrive a little faster than their class can greet them. Each should be greeted or refused while its first
-/// read may still be answered in time.
+/// Bug 660. A worker that has little else to do greets 500 connections a second, each of which takes it a millisecond.
 #[test]
-#[should_panic(expected = "known issue 660:")]
-fn known_issue_660_a_connection_waits_only_so_long_for_its_round() {
-    let (mut rig, round) =
-        (Rig::new(Settings::default()), Request::new(Class::NewConnection, Tenant::default()));
+fn new_connections_get_all_the_time_that_a_worker_has_to_spare() {
+    let (mut rig, round) = (Rig::new(Settings::default()), Request::new(Class::Stranger, Tenant::default()));
     for _ in 0..30_000 {
         let mut answers = Vec::new();
         if let Decision::Admitted(grant) = rig.admit(round) {
@@ -271,49 +263,13 @@ fn known_issue_660_a_connection_waits_only_so_long_for_its_round() {
         rig.controller.tick(rig.now);
         for (since, answer) in answers.into_iter().chain(rig.controller.take_decided()) {
             let wait = rig.now - since;
-            assert!(wait < millis(4500), "known issue 660: a connection has waited for {wait:?}");
+            assert!(wait < millis(10), "a connection has waited for {wait:?}");
             if let Ok(grant) = answer {
-                rig.controller.charge(rig.now, Class::NewConnection, Tenant::default(), 1000);
+                rig.controller.charge(rig.now, round.costing(1000));
                 rig.controller.release(rig.now, grant);
             }
         }
     }
-}
-
-#[test]
-fn a_connection_that_waits_for_its_quota_does_not_keep_the_worker_turning() {
-    let mut rig = Rig::new(Settings::default());
-    rig.controller.charge(rig.now, Class::Stranger, Tenant::default(), 1_000_000);
-    assert!(matches!(rig.admit(Request::new(Class::Stranger, Tenant::default())), Decision::Queued));
-    rig.controller.next_turn(rig.now);
-    assert!(!rig.controller.wants_turn(Class::Stranger));
-}
-
-#[test]
-fn a_late_call_gives_way_to_a_new_one_and_the_oldest_is_refused_first() {
-    let (mut rig, call) = (with_max_requests(1000), Request::new(Class::Forwarded, GREEDY).costing(256));
-    let _started = rig.fill(call);
-    let oldest = rig.now;
-    rig.pass(millis(200), Load::default());
-    let (_, newest) = (rig.admit(call), rig.now);
-    rig.controller.next_turn(rig.now);
-    assert!(matches!(rig.controller.take_decided()[..], [(since, Ok(_))] if since == newest));
-
-    _ = rig.admit(call);
-    rig.now += millis(300);
-    rig.controller.tick(rig.now);
-    assert!(matches!(rig.controller.take_decided()[..], [(since, Err(_))] if since == oldest));
-}
-
-#[test]
-fn what_a_prepaid_commit_costs_is_waited_for_by_those_that_follow() {
-    let (mut rig, commit) = (Rig::new(Settings::default()), Request::new(Class::Commit, GREEDY));
-    rig.pass(millis(200), Load { sync: millis(1000), ..Load::default() });
-    assert!(matches!(rig.admit(commit), Decision::Admitted(_)));
-    let prepaid = commit.costing(100 * MIB as u64).with(Priority::Prepaid);
-    assert!([(); 2].iter().all(|()| matches!(rig.admit(prepaid), Decision::Admitted(_))));
-    assert!(matches!(rig.admit(commit), Decision::Queued));
-    assert!(rig.pass(millis(40), Load::default()).is_empty());
 }
 
 #[test]
@@ -335,40 +291,17 @@ fn endless_reads_fill_neither_the_threads_nor_the_queue_of_another_project() {
 }
 
 #[test]
-fn only_a_project_that_took_too_much_of_a_shared_node_waits() {
-    let (mut rig, hour) = (Rig::new(Settings::default()), 3_600_000_000);
-    let debt = |rig: &Rig, tenant| rig.controller.debt(rig.now, Class::MediumRead, tenant);
-    [GREEDY, Tenant::default()].into_iter().for_each(|tenant| rig.note(tenant));
-    rig.controller.charge(rig.now, Class::MediumRead, GREEDY, hour);
-    rig.note(MODEST);
-    assert_eq!(debt(&rig, GREEDY), None, "what it took while it was alone does not count");
-
-    rig.controller.charge(rig.now, Class::MediumRead, GREEDY, hour);
-    rig.controller.charge(rig.now, Class::MediumRead, MODEST, 100_000);
-    assert!(debt(&rig, GREEDY).is_some() && debt(&rig, MODEST).is_none());
-    assert_ne!(rig.controller.marks(rig.now, Class::MediumRead) & project_mark(GREEDY), 0);
-
-    assert!(matches!(rig.admit(Request::new(Class::MediumRead, GREEDY)), Decision::Queued));
-    for _ in 0..10 {
-        rig.note(MODEST);
-        assert!(rig.pass(millis(1000), Load::default()).is_empty(), "it waits although it sends nothing new");
-    }
-    assert!(matches!(rig.pass(millis(3000), Load::default())[..], [Ok(_)]), "the other project has left");
-}
-
-#[test]
-fn requests_whose_callers_have_left_neither_pile_up_nor_are_charged() {
-    let (mut rig, read) = (Rig::new(Settings::default()), Request::new(Class::HeavyRead, GREEDY));
-    [GREEDY, MODEST].into_iter().for_each(|tenant| rig.note(tenant));
-    rig.controller.charge(rig.now, Class::HeavyRead, GREEDY, 3_500_000);
-    let abandoned = rig.now;
-    (0..1000).for_each(|_| _ = rig.admit(read.costing(1_000_000)));
+fn requests_whose_callers_have_left_neither_pile_up_nor_start() {
+    let (mut rig, read) = (Rig::new(Settings::default()), Request::new(Class::LongRead, GREEDY));
+    let (running, abandoned) = (rig.fill(read), rig.now);
+    (0..1000).for_each(|_| _ = rig.admit(read));
     rig.now += millis(1);
     assert!(matches!(rig.admit(read), Decision::Queued));
 
     rig.controller.remove_abandoned(|&arrived| arrived == abandoned);
-    assert_eq!(rig.controller.waiting(Class::HeavyRead), 1);
-    assert!(matches!(rig.pass(millis(2000), Load::default())[..], [Ok(_)]));
+    assert_eq!(rig.controller.waiting(Class::LongRead), 1);
+    running.into_iter().for_each(|grant| rig.controller.release(rig.now, grant));
+    assert!(matches!(rig.controller.take_decided()[..], [(_, Ok(_))]));
 }
 
 #[test]
@@ -379,7 +312,7 @@ fn a_project_with_a_backlog_of_long_applies_leaves_a_thread_to_the_others_and_is
     rig.now += millis(1);
     (0..100).for_each(|_| _ = rig.admit(apply(GREEDY)));
     assert!(matches!(rig.admit(apply(MODEST)), Decision::Admitted(_)));
-    let is_behind = |rig: &Rig, tenant| rig.controller.is_behind(rig.now, Class::LongApply, tenant);
+    let is_behind = |rig: &Rig, tenant| rig.controller.backlogs(rig.now).any(|(it, _)| it == tenant);
     assert!(!is_behind(&rig, GREEDY));
     assert!(rig.pass(millis(600_000), Load::default()).is_empty(), "a chosen entry is never refused");
     assert!(is_behind(&rig, GREEDY) && !is_behind(&rig, MODEST));
@@ -408,13 +341,22 @@ fn uploads_take_all_the_room_that_there_is_and_a_trickle_when_there_is_none() {
     assert!((2..=4).contains(&passed_in_last_second(full_cores)));
 }
 
+/// Whether a second commit has to wait beside one of a megabyte.
+fn are_commits_limited(rig: &mut Rig) -> bool {
+    let commit = Request::new(Class::Commit, MODEST).holding(MIB);
+    let grants = [(); 2].map(|()| rig.controller.try_admit(rig.now, commit));
+    let is_limited = grants[1].is_none();
+    grants.into_iter().flatten().for_each(|grant| rig.controller.release(rig.now, grant));
+    is_limited
+}
+
 #[test]
 fn catching_up_gives_way_first_and_neither_window_closes() {
     let mut rig = Rig::new(Settings::default());
     let mut after = |jobs| {
         rig.pass(millis(5000), Load { jobs: millis(jobs), is_catching_up: true, ..Load::default() });
         let CatchUpWindows { catch_up, demand } = rig.controller.catch_up_windows();
-        (catch_up, demand, rig.controller.is_overloaded())
+        (catch_up, demand, are_commits_limited(&mut rig))
     };
     let expected =
         [(16_384, 512, false), (512, 512, false), (512, 16, false), (512, 16, true), (16_384, 512, false)];
@@ -438,22 +380,16 @@ fn one_long_delay_is_no_overload() {
     let mut rig = Rig::new(Settings::default());
     for sync in [500, 0, 500] {
         rig.pass(millis(50), Load { sync: millis(sync), ..Load::default() });
-        assert!(!rig.controller.is_overloaded());
+        assert!(!are_commits_limited(&mut rig));
     }
 }
 
-/// Offers so many commits in each of some turns of a worker, and returns how many were admitted and refused.
-fn commit_in_turns(
-    rig: &mut Rig,
-    turns: usize,
-    commits: usize,
-    turn: Duration,
-    load: Load,
-) -> (usize, usize) {
-    let mut answers = Vec::new();
+/// Offers so many commits in each of some turns of a worker, and returns how many were refused.
+fn commit_in_turns(rig: &mut Rig, turns: usize, commits: usize, turn: Duration, load: Load) -> usize {
+    let (mut answers, mut refused) = (Vec::new(), 0);
     for _ in 0..turns {
         for _ in 0..commits {
-            match rig.admit(Request::new(Class::Commit, MODEST).costing(8 << 10)) {
+            match rig.admit(Request::new(Class::Commit, MODEST).holding(3000).by(rig.now + millis(4500))) {
                 Decision::Admitted(grant) => answers.push(Ok(grant)),
                 Decision::Rejected(refusal) => answers.push(Err(refusal)),
                 Decision::Queued => {}
@@ -462,10 +398,15 @@ fn commit_in_turns(
         rig.now += turn;
         rig.controller.tick(rig.now);
         rig.controller.adjust(rig.now, &load);
+        answers.extend(rig.controller.take_decided().into_iter().map(|(_, answer)| answer));
+        for answer in answers.drain(..) {
+            match answer {
+                Ok(grant) => rig.controller.release(rig.now, grant),
+                Err(_) => refused += 1,
+            }
+        }
     }
-    answers.extend(rig.controller.take_decided().into_iter().map(|(_, answer)| answer));
-    let refused = answers.iter().filter(|answer| answer.is_err()).count();
-    (answers.len() - refused, refused)
+    refused
 }
 
 /// Bug 970. The worker reads nothing while it stalls, so what it has admitted lately says little about what it can do.
@@ -473,22 +414,10 @@ fn commit_in_turns(
 fn a_worker_that_stalls_now_and_then_refuses_no_commit_once_it_runs_again() {
     let (mut rig, stall) = (Rig::new(Settings::default()), Load { turn: millis(90), ..Load::default() });
     for _ in 0..10 {
-        assert_eq!(commit_in_turns(&mut rig, 60, 10, millis(50), Load::default()).1, 0);
+        assert_eq!(commit_in_turns(&mut rig, 60, 10, millis(50), Load::default()), 0);
         commit_in_turns(&mut rig, 4, 0, millis(90), stall);
-        assert!(rig.controller.is_overloaded());
-        assert_eq!(commit_in_turns(&mut rig, 1, 72, millis(50), Load::default()).1, 0);
-    }
-}
-
-/// Bug 970. The least rate is 50 commits a second.
-#[test]
-fn a_worker_with_long_turns_admits_commits_at_its_whole_rate() {
-    for turn in [100, 200] {
-        let (mut rig, load) = (Rig::new(Settings::default()), Load { turn: millis(turn), ..Load::default() });
-        commit_in_turns(&mut rig, 10, 0, millis(turn), load);
-        let (admitted, _) = commit_in_turns(&mut rig, 100, 20, millis(turn), load);
-        let per_second = admitted as u64 * 10 / turn;
-        assert!((48..=55).contains(&per_second), "{per_second} a second, with turns of {turn} ms");
+        assert!(are_commits_limited(&mut rig));
+        assert_eq!(commit_in_turns(&mut rig, 1, 72, millis(50), Load::default()), 0);
     }
 }
 
@@ -496,21 +425,20 @@ fn a_worker_with_long_turns_admits_commits_at_its_whole_rate() {
 #[test]
 fn commits_settle_at_what_the_disk_can_take_and_the_limit_goes_with_the_overload() {
     let mut rig = Rig::new(Settings::default());
-    let (mut in_flight, mut backlog) = (std::collections::VecDeque::from([0, 0]), 0usize);
+    let (mut in_flight, mut backlog) = (VecDeque::from([Vec::new(), Vec::new()]), VecDeque::new());
     let mut run = |offered_in_50_ms: usize, seconds: usize| {
         let (mut applied, mut longest) = (0, Duration::ZERO);
         for step in 0..20 * seconds {
-            let jobs = Duration::from_micros(500 * backlog as u64);
-            let commit = Request::new(Class::Commit, GREEDY).costing(9 << 10);
+            let jobs = Duration::from_micros(500 * backlog.len() as u64);
+            let commit = Request::new(Class::Commit, GREEDY).holding(3000);
             let admitted =
                 |_| if let Decision::Admitted(grant) = rig.admit(commit) { Some(grant) } else { None };
             let mut grants: Vec<_> = (0..offered_in_50_ms).filter_map(admitted).collect();
             grants.extend(rig.pass(millis(50), Load { jobs, ..Load::default() }).into_iter().flatten());
-            in_flight.push_back(grants.len());
-            grants.into_iter().for_each(|grant| rig.controller.release(rig.now, grant));
-            backlog += in_flight.pop_front().unwrap();
-            let done = backlog.min(100);
-            backlog -= done;
+            in_flight.push_back(grants);
+            backlog.extend(in_flight.pop_front().unwrap());
+            let done = backlog.len().min(100);
+            backlog.drain(..done).for_each(|grant| rig.controller.release(rig.now, grant));
             if step >= 40 {
                 (applied, longest) = (applied + done, longest.max(jobs));
             }
@@ -571,73 +499,22 @@ fn at_twice_saturation_goodput_holds_and_new_calls_are_quick_as_soon_as_it_ends(
 }
 
 #[test]
-fn a_slight_overload_refuses_quickly_and_a_held_call_hears_before_its_deadline() {
-    let call = Request::new(Class::Call, GREEDY).costing(1);
-    for (excess, held) in [(100, 0), (10_000, 9000)] {
-        let mut rig = Rig::new(Settings::default());
-        let deadline = rig.now + millis(2000);
-        let _started = rig.fill(call.by(deadline));
-        (0..excess).for_each(|_| _ = rig.admit(call.by(deadline)));
-        let refusals = rig.pass(millis(600), Load::default());
-        assert!(refusals.iter().all(|answer| answer.as_ref().is_err_and(|why| why.limit == Limit::Turn)));
-        assert!(refusals.len() >= 100 && rig.controller.waiting(Class::Call) >= held);
-        rig.pass(millis(1400), Load::default());
-        assert_eq!(rig.controller.waiting(Class::Call), 0);
-    }
-}
-
-#[test]
 fn the_documents_name_every_class() {
-    let page = include_str!("../../../docs/limits.md");
+    let page = include_str!("../../../docs/overload.md");
     for class in Class::ALL {
         assert!(page.contains(&format!("| `{}` |", class.name())), "{}", class.name());
     }
 }
 
-/// How long a project takes to apply that many entries of 200 ms, beside another project, and under that load.
-fn time_to_apply(entries: usize, load: Load) -> Duration {
-    let (mut rig, took) = (Rig::new(Settings::default()), millis(200));
-    let (began, apply) = (rig.now, Request::new(Class::LongApply, GREEDY));
-    let mut running = rig.fill(apply);
-    (running.len() + 1..entries).for_each(|_| _ = rig.admit(apply));
-    // The last few are no backlog, and are paced as ever.
-    while rig.controller.waiting(Class::LongApply) >= 16 {
-        rig.note(MODEST);
-        let started = rig.pass(took, load);
-        for grant in std::mem::replace(&mut running, started.into_iter().map(Result::unwrap).collect()) {
-            rig.controller.charge_long_apply(rig.now, GREEDY, took);
-            rig.controller.release(rig.now, grant);
-        }
-    }
-    rig.now - began
-}
-
-#[test]
-fn a_backlog_of_long_applies_is_paced_only_while_the_node_is_strained() {
-    assert!(time_to_apply(60, Load::default()) < millis(30_000));
-    assert!(time_to_apply(60, Load { sync: millis(50), ..Load::default() }) > millis(200_000));
-}
-
 #[test]
 fn only_a_backlog_of_long_applies_that_threatens_memory_costs_a_project_all_its_commits() {
-    for (entries, bytes, is_far_behind) in [(60, 3000, false), (600, 3000, true), (20, 9_000_000, true)] {
+    for (entries, bytes, backlog) in
+        [(60, 3000, Backlog::Some), (600, 3000, Backlog::Large), (20, 9_000_000, Backlog::Large)]
+    {
         let mut rig = Rig::new(Settings::default());
         (0..entries).for_each(|_| _ = rig.admit(Request::new(Class::LongApply, GREEDY).holding(bytes)));
         rig.pass(millis(2000), Load::default());
-        assert!(rig.controller.is_behind(rig.now, Class::LongApply, GREEDY));
-        assert_eq!(rig.controller.is_far_behind(rig.now, Class::LongApply, GREEDY), is_far_behind);
-    }
-}
-
-/// A recovery waits for the applies that catch up, which are the default tenant's.
-#[test]
-fn catching_up_is_never_paced() {
-    let mut rig = Rig::new(Settings::default());
-    [GREEDY, MODEST].into_iter().for_each(|tenant| rig.note(tenant));
-    rig.pass(millis(200), Load { sync: millis(50), ..Load::default() });
-    for tenant in [Tenant::default(), GREEDY] {
-        rig.controller.charge_long_apply(rig.now, tenant, millis(10_000));
-        assert_eq!(rig.controller.debt(rig.now, Class::LongApply, tenant).is_some(), tenant == GREEDY);
+        assert_eq!(Vec::from_iter(rig.controller.backlogs(rig.now)), [(GREEDY, backlog)]);
     }
 }
 
@@ -651,40 +528,11 @@ fn calls_that_wait_for_a_majority_or_for_a_replica_leave_most_places_to_others()
         let stalled = rig.fill(Request::new(Class::Stalled, GREEDY)).len();
         rig.pass(millis(200), Load { sync: millis(1000), ..Load::default() });
         for _ in 0..places {
-            _ = rig.admit(Request::new(Class::Commit, GREEDY).costing(100 * MIB as u64));
+            _ = rig.admit(Request::new(Class::Commit, GREEDY).holding(MIB));
         }
         let commits = rig.controller.waiting(Class::Commit);
         assert_eq!((stalled, commits), (places.div_ceil(4), places.div_ceil(3)), "{workers} workers");
     }
-}
-
-/// Bug 1250. One group's entries reach the queue one at a time, however many wait.
-#[test]
-fn a_project_is_behind_while_its_pause_is_long_and_following_a_peer_leaves_no_endless_debt() {
-    let mut rig = Rig::new(Settings::default());
-    [GREEDY, MODEST].into_iter().for_each(|tenant| rig.note(tenant));
-    let mut after = |applies| {
-        (0..applies).for_each(|_| rig.controller.charge_long_apply(rig.now, GREEDY, millis(100)));
-        let debt = rig.controller.debt(rig.now, Class::LongApply, GREEDY);
-        (rig.controller.is_behind(rig.now, Class::LongApply, GREEDY), debt < Some(millis(30_000)))
-    };
-    assert_eq!([1, 1, 10_000].map(&mut after), [(false, true), (true, true), (true, true)]);
-}
-
-/// A batch of an import has 250 groups, each of which is charged 2 ms. Nothing is loaded, and the neighbour calls twice a second.
-#[test]
-#[should_panic(expected = "known issue 3113:")]
-fn known_issue_3113_an_import_writes_a_thousand_groups_a_second_beside_an_idle_project() {
-    let (mut rig, mut groups) = (Rig::new(Settings::default()), 0);
-    for _ in 0..120 {
-        rig.note(MODEST);
-        while groups < 60_000 && rig.controller.debt(rig.now, Class::BulkWrite, GREEDY).is_none() {
-            rig.controller.charge(rig.now, Class::BulkWrite, GREEDY, 250 * 2000);
-            groups += 250;
-        }
-        rig.pass(millis(500), Load::default());
-    }
-    assert_eq!(groups, 60_000, "known issue 3113: the import has written too few groups in a minute");
 }
 
 /// Bug 3083.
@@ -697,16 +545,15 @@ fn what_one_worker_admits_fits_in_a_small_nodes_memory() {
     assert!(held < 256, "one project's requests hold {held} MiB");
 }
 
-/// A request may take 64 MiB while it is decoded, and a read 32 MiB.
+/// Bug 3083. A request may take 64 MiB while it is decoded, and a read 32 MiB.
 #[test]
-#[should_panic(expected = "known issue 3083:")]
-fn known_issue_3083_what_the_background_threads_may_take_fits_in_a_small_nodes_memory() {
+fn what_the_background_threads_may_take_fits_in_a_small_nodes_memory() {
     let mut rig = Rig::new(Settings { memory: Memory { mib: 512 }, ..Settings::default() });
-    let held: usize = [(Class::Prepare, 64), (Class::MediumRead, 32), (Class::LongRead, 32)]
+    let held: usize = [(Class::Background, 64), (Class::LongRead, 32)]
         .map(|(class, mib)| mib * rig.fill(Request::new(class, GREEDY)).len())
         .iter()
         .sum();
-    assert!(held < 256, "known issue 3083: one project's threads may take {held} MiB");
+    assert!(held < 256, "one project's threads may take {held} MiB");
 }
 
 /// Bug 5212.

@@ -5,26 +5,19 @@ use std::task::Poll;
 
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{Stream, StreamExt};
-use tonic::Status;
 
 use super::effect::{Effect, Failure};
 
-/// Commits the parts, each after it has been paid for, and as many at once as `width` allows. After a failure, no more are
+/// Commits the parts, as many at once as `width` allows. After a failure, no more are
 /// begun. Those that have been are awaited, because the error depends on whether any of them may apply.
 pub async fn commit_parts<P>(
     parts: impl IntoIterator<Item = P>,
     width: impl Fn() -> usize,
-    pay: impl AsyncFn() -> Result<(), Status>,
     commit: impl AsyncFn(P) -> Result<(), Failure>,
 ) -> Result<(), Failure> {
-    let (has_failed, pay, commit) = (&Cell::new(false), &pay, &commit);
+    let has_failed = &Cell::new(false);
     let parts = in_slices(parts.into_iter().take_while(|_| !has_failed.get()));
-    // Only the next part waits for the project's share. Thousands that did would keep waking each other.
-    let paid = StreamExt::boxed_local(parts.then(|part| async move { (pay().await, part) }));
-    let commits = paid.map(|(paid, part)| async move {
-        paid.map_err(Failure::certain)?;
-        commit(part).await
-    });
+    let commits = parts.map(|part| commit(part));
     let (mut commits, mut first_failure, mut others) = (run_at_once(commits, width), None, Effect::None);
     while let Some(ended) = commits.next().await {
         match ended {
@@ -74,13 +67,15 @@ pub fn in_slices<T>(groups: impl IntoIterator<Item = T>) -> impl futures_util::S
 
 #[cfg(test)]
 mod tests {
+    use tonic::Status;
+
     use super::*;
 
     #[tokio::test]
     async fn only_a_commit_of_several_groups_is_said_to_span_them() {
         for count in [1, 2] {
             let fail = async |_| Err(Failure::in_doubt(Status::unavailable("")));
-            let failure = commit_parts(0..count, || 2, async || Ok(()), fail).await.unwrap_err();
+            let failure = commit_parts(0..count, || 2, fail).await.unwrap_err();
             assert_eq!(
                 failure.into_status(crate::Library::Go).message().contains("spans entity groups"),
                 count > 1

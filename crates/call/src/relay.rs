@@ -29,7 +29,6 @@ use super::results::Results;
 pub use super::retry::Previous;
 pub use super::watch::interrupted;
 use super::writes::Writes;
-pub use super::writes::groups_to_pay_for;
 use crate::message::Message;
 
 /// The number of `mutation_results` in the reply to a commit.

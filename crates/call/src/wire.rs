@@ -115,7 +115,7 @@ pub enum Request<'a> {
 pub struct Needs {
     /// A snapshot read must show every slot that was chosen longer ago.
     pub max_lag: Option<quorate_route::LagLimit>,
-    /// A commit of nothing pays for so many groups of a wide commit, whose parts follow one by one.
+    /// Nodes ignore it. Gateways of earlier releases send it, with a commit of nothing, before the parts of a wide commit.
     pub groups_to_pay_for: usize,
     /// A commit should get a higher version than this. Version 13 neither sends nor heeds it.
     #[serde(deserialize_with = "unless_absent")]
@@ -203,7 +203,7 @@ pub struct Pong {
     pub lag: Duration,
     /// Whether its links to other regions are full. Sending calls there would then only add to that.
     pub are_links_full: bool,
-    /// Whether calls that it has refused once are waiting for room. A hedge of one would look new at another node.
+    /// Whether its commits are waiting for long. A hedge of one would only add to the work of the same replicas.
     pub has_backlog: bool,
 }
 

@@ -5,15 +5,11 @@ use std::collections::BTreeSet;
 use quorate_entity::pb::commit_request::{Mode, TransactionSelector};
 use quorate_entity::{Mutation, pb};
 use quorate_protocol::TxnId;
-use quorate_route::FREE_GROUPS;
 use quorate_txn::Handle;
 use tonic::Status;
 
 use crate::options::is_read_only;
 use crate::results::Results;
-
-/// A commit pays for so many groups together with its bytes. No transaction has more, and no library sends more.
-pub const PREPAID_GROUPS: usize = 500;
 
 /// The longest reply that all official clients accept.
 const MAX_REPLY_BYTES: usize = 4 << 20;
@@ -55,12 +51,6 @@ pub fn groups_beyond(few: usize, mutations: &[Mutation]) -> Option<usize> {
     let count =
         || BTreeSet::from_iter(mutations.chunk_by(|a, b| a.group == b.group).map(|it| it[0].group)).len();
     (mutations.len() > few).then(count).filter(|&count| count > few)
-}
-
-/// How many groups a gateway pays for before it sends the next part of a commit, if it has `begun` so many of `all`.
-pub fn groups_to_pay_for(begun: usize, all: usize) -> Option<usize> {
-    Some((all - begun).min(PREPAID_GROUPS))
-        .filter(|&groups| begun.is_multiple_of(PREPAID_GROUPS) && groups > FREE_GROUPS)
 }
 
 /// Refuses a commit whose client would reject the reply, and so take it for failed although it had applied.

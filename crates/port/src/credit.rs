@@ -2,7 +2,7 @@
 //!
 //! There are too many ways to waste a server's time to know them all: handshakes, pings, resets, headers and bodies
 //! without end. So only the time since the last good call is measured, and a connection that has taken too much goes
-//! on in an admission class with a small quota until its next. `journal/network/hostile-connections.md` has the measurements.
+//! on in an admission class with a small part of each turn until its next. `journal/network/hostile-connections.md` has the measurements.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -15,6 +15,12 @@ use quorate_protocol::Tenant;
 const MAX_DEBT: Duration = Duration::from_millis(4);
 /// One part in so many of a connection's life is free, which pays for health checks and keep-alives.
 const FREE: u32 = 1000;
+
+/// The kinds of stranger: those that have yet to make a good call, those that have taken too long over that, and clients that have
+/// made a bad call or have taken much time since their last good one.
+pub(crate) const NEWCOMERS: Tenant = Tenant(1);
+pub(crate) const TIME_WASTERS: Tenant = Tenant(2);
+const DEBTORS: Tenant = Tenant(3);
 
 /// What one connection has taken, and how its calls have gone.
 #[derive(Default)]
@@ -31,24 +37,24 @@ pub struct Credit {
 }
 
 impl Credit {
-    /// The admission class of its next round. The slow classes are apart, so that an attack of one kind does not
-    /// starve the honest connections that resemble another.
+    /// The admission class of its next round.
     pub fn class(&self) -> Class {
+        if self.is_client.get() && self.is_good() { Class::Connection } else { Class::Stranger }
+    }
+
+    /// The project in whose queue it waits for a round. Good connections take turns by project, or one project's thousands would
+    /// keep another's waiting for seconds (bug 841). Each kind of stranger counts as a project, so that a flood of one kind does
+    /// not starve the honest connections that resemble another.
+    pub fn queues_as(&self) -> Tenant {
         match self.is_client.get() {
-            true if self.is_good() => Class::Connection,
-            true => Class::Debtor,
-            false if self.is_in_debt() => Class::Stranger,
-            false => Class::NewConnection,
+            true if self.is_good() => self.project.get(),
+            true => DEBTORS,
+            false if self.is_in_debt() => TIME_WASTERS,
+            false => NEWCOMERS,
         }
     }
 
-    /// The project in whose queue it waits for a round. Good connections take turns by project, or one project's
-    /// thousands would keep another's waiting for seconds (bug 841). Each slow class has one quota for all.
-    pub fn queues_as(&self) -> Tenant {
-        if self.is_good() { self.project.get() } else { Tenant::default() }
-    }
-
-    /// Whether it is in none of the slow classes.
+    /// Whether its calls are good, and pay for its time.
     pub fn is_good(&self) -> bool {
         self.is_trusted.get() && !self.is_in_debt()
     }
@@ -121,11 +127,11 @@ mod tests {
     fn only_a_good_connection_waits_in_the_queue_of_its_project() {
         let credit = Credit::default();
         credit.note_call(Tenant(7));
-        assert_eq!(credit.queues_as(), Tenant::default());
+        assert_eq!(credit.queues_as(), NEWCOMERS);
         credit.note_success();
         assert_eq!(credit.queues_as(), Tenant(7));
         credit.note_bad_call();
-        assert_eq!(credit.queues_as(), Tenant::default());
+        assert_eq!(credit.queues_as(), DEBTORS);
     }
 
     #[test]

@@ -64,7 +64,6 @@ use limits::MAX_CONNECTIONS;
 pub use limits::{HANDSHAKE, MAX_HEADER_BYTES};
 pub use listener::Listener;
 pub use rest::{PREFIX as API_PREFIX, PROTOBUF, RpcStatus};
-use turns::HeadStart;
 
 /// The first byte of a TLS handshake.
 pub const TLS_OPENING: u8 = 0x16;
@@ -90,7 +89,6 @@ pub struct Accepted {
     pub socket: std::net::TcpStream,
     /// It may have waited since then.
     since: Instant,
-    pub head_start: HeadStart,
     /// Its place among the [`MAX_UNSTARTED`].
     place: Option<OwnedSemaphorePermit>,
     pub registration: Registration,
@@ -133,7 +131,6 @@ pub async fn accept_until(
     let connections = Connections::new(MAX_CONNECTIONS.min(files / 2) as usize, threads, memory);
     let (mut shutdown, unstarted) = (pin!(shutdown), Arc::new(Semaphore::new(MAX_UNSTARTED)));
     let mut dismissal = pin!(dismissal.fuse());
-    let serving_since = quorate_transport::uptime();
     let accept = async |listener: &mut Listener| {
         let place = listener.idle_until(unstarted.clone().acquire_owned()).await.map_err(io::Error::other)?;
         let (socket, since) = listener.accept().await?;
@@ -147,8 +144,8 @@ pub async fn accept_until(
             _ = second.tick() => connections.sweep(),
             accepted = accept(&mut listener) => match quorate_turn::chores::note("accepting clients", accepted) {
                 Some((socket, since, place)) => {
-                    let (head_start, registration) = (HeadStart::new(since, serving_since), connections.open());
-                    hand_over(Accepted { socket, since, head_start, place: Some(place), registration });
+                    let registration = connections.open();
+                    hand_over(Accepted { socket, since, place: Some(place), registration });
                 }
                 None => sleep(Duration::from_millis(50)).await,
             }
@@ -174,7 +171,7 @@ pub async fn accept_until(
 
 /// Serves one connection, until it ends or has to make room. That of a gateway is given back, with its preface.
 pub async fn attend(
-    Accepted { socket, since, head_start, place, mut registration }: Accepted,
+    Accepted { socket, since, place, mut registration }: Accepted,
     tls: Option<TlsAcceptor>,
     backend: Rc<impl Backend>,
 ) -> Option<(Accepted, Preface)> {
@@ -183,12 +180,9 @@ pub async fn attend(
     let (socket, preface) = tokio::select! {
         biased;
         () = registration.closed() => None,
-        of_gateway = turns::run(&dispatcher, head_start, place, greet(socket, tls, &dispatcher)) => of_gateway?,
+        of_gateway = turns::run(&dispatcher, place, greet(socket, tls, &dispatcher)) => of_gateway?,
     }?;
-    Some((
-        Accepted { socket: socket.into_std().ok()?, since, head_start, place: None, registration },
-        preface,
-    ))
+    Some((Accepted { socket: socket.into_std().ok()?, since, place: None, registration }, preface))
 }
 
 /// Tells TLS, HTTP/2, HTTP/1.1 and gateways apart by their first bytes, and serves all but the last.

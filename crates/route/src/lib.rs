@@ -29,6 +29,3 @@ pub use request::{
 pub use router::Router;
 pub use search::{ROUTE_TIMEOUT, STOPPED};
 pub use showings::{Holders, LagLimit, Showings};
-
-/// A commit over more groups than this is charged to its project, at what each costs all replicas together.
-pub const FREE_GROUPS: usize = 16;

@@ -1,6 +1,6 @@
 //! Admission control, for tasks: it adds clocks, waiting and metrics to the rules of [`quorate_admission`].
 
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
@@ -8,18 +8,12 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use prometheus::{IntCounterVec, register_int_counter_vec};
 use quorate_admission::{
-    Class, Controller, Decision, Grant, Limit, Priority, Rejected, Request, Scope, Settings, project_mark,
+    Backlog, Class, Controller, Decision, Grant, Limit, Rejected, Request, Scope, Settings, WORK_PER_CALL,
 };
 use quorate_protocol::Tenant;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::spawn_local;
 use tokio_util::task::AbortOnDropHandle;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
-
-/// A worker tells the node that a project is using it at most this often.
-const NOTE_PROJECTS_EVERY: Duration = Duration::from_millis(250);
-/// A long apply that waits for its share looks this often whether a peer has gone ahead.
-const LOOK_AT_PEERS_EVERY: Duration = Duration::from_millis(100);
 
 static REFUSALS: LazyLock<IntCounterVec> = LazyLock::new(|| {
     let help = "Requests that admission control has refused, by the class and the limit that refused them.";
@@ -46,8 +40,8 @@ pub struct ControllerCell {
     controller: Mutex<Controller<Waiter>>,
     /// Notified when the controller needs a new turn, or has a request waiting.
     pub needs_attention: Notify,
-    /// [`Controller::marks`] of each class. Only those of the node's controller are kept up to date.
-    marks: Vec<AtomicU64>,
+    /// Whether any project has a [`Backlog`], as last published. It spares ordinary commits the lock of the node's controller.
+    has_backlogs: AtomicBool,
 }
 
 impl ControllerCell {
@@ -56,7 +50,7 @@ impl ControllerCell {
         Arc::new(ControllerCell {
             controller: Mutex::new(Controller::new(settings, Instant::now())),
             needs_attention: Notify::new(),
-            marks: Class::ALL.iter().map(|_| AtomicU64::new(0)).collect(),
+            has_backlogs: AtomicBool::new(false),
         })
     }
 
@@ -85,17 +79,24 @@ impl ControllerCell {
         result
     }
 
-    /// Lets the workers see which projects may be in debt or behind. Returns whether any may.
-    pub fn publish_marks(&self) -> bool {
-        let (controller, now) = (self.controller.lock(), Instant::now());
-        let publish = |any, (&class, published): (&Class, &AtomicU64)| {
-            let marks = controller.marks(now, class);
-            if published.load(Relaxed) != marks {
-                published.store(marks, Relaxed);
-            }
-            any | marks
-        };
-        Class::ALL.iter().zip(&self.marks).fold(0, publish) != 0
+    /// Lets the workers see whether any project's long applies are behind.
+    pub fn publish_backlogs(&self) {
+        self.has_backlogs.store(self.look(|it| it.backlogs(Instant::now()).next().is_some()), Relaxed);
+    }
+
+    /// Acts on one class, and wakes whoever looks after the controller if that class needs it.
+    fn spend<R>(
+        self: &Arc<Self>,
+        class: Class,
+        act: impl FnOnce(&mut Controller<Waiter>, Instant) -> R,
+    ) -> R {
+        let (result, needs_attention) = self.act(|controller, now| {
+            (act(controller, now), controller.waiting(class) > 0 || controller.wants_turn(class))
+        });
+        if needs_attention {
+            self.needs_attention.notify_one();
+        }
+        result
     }
 }
 
@@ -106,6 +107,13 @@ pub struct Permit {
 }
 
 impl Permit {
+    /// Charges the work's project for `time` that the work has taken.
+    pub fn charge(&self, time: Duration) {
+        let grant = self.grant.as_ref().expect("a permit has its grant until it is dropped");
+        let request = grant.costing(time.as_micros() as u64);
+        self.cell.spend(request.class, |controller, now| controller.charge(now, request));
+    }
+
     /// Counts more bytes that the work has come to hold, if they fit.
     pub fn grow(&mut self, bytes: usize) -> Result<(), Rejected> {
         let grant = self.grant.as_mut().expect("a permit has its grant until it is dropped");
@@ -142,7 +150,7 @@ impl Admission {
     /// The one call by which work asks to start. It ends when the work may start, or is refused.
     pub async fn admit(&self, request: Request) -> Result<Permit, Rejected> {
         let (cell, mut answer) = (self.cell(request.class), None);
-        let decision = self.spend(request.class, request.tenant, |controller, now| {
+        let decision = cell.spend(request.class, |controller, now| {
             controller.admit(now, request, || {
                 let (waiter, receiver) = oneshot::channel();
                 answer = Some(receiver);
@@ -159,109 +167,30 @@ impl Admission {
         }
     }
 
-    /// Takes note that a call has failed in a way that brings it back, if that may be because work is being shed.
-    pub fn note_refused(&self, tenant: Tenant, call: &[u8], was_retry: bool) {
-        self.own
-            .controller
-            .lock()
-            .note_refused(Instant::now(), was_retry, || xxh3_64_with_seed(call, tenant.0));
+    /// A permit, if the work may start at once. Not getting one is no refusal.
+    pub fn try_admit(&self, request: Request) -> Option<Permit> {
+        let cell = self.cell(request.class);
+        cell.act(|controller, now| controller.try_admit(now, request))
+            .map(|grant| Permit { cell: cell.clone(), grant: Some(grant) })
     }
 
-    /// The retry's priority, if a call with these bytes has just been refused, and has not come back since.
-    pub fn as_retry(&self, tenant: Tenant, call: &[u8]) -> Option<Priority> {
-        self.own.controller.lock().as_retry(|| xxh3_64_with_seed(call, tenant.0))
-    }
-
-    /// Counts a cost that was not known when the work was admitted.
-    pub fn charge(&self, class: Class, tenant: Tenant, time: Duration) {
-        self.spend(class, tenant, |controller, now| {
-            controller.charge(now, class, tenant, time.as_micros() as u64)
-        });
-    }
-
-    /// Waits for a thread for a long job, and for its project's share. The second wait ends once the replica `is_outpaced`.
-    /// Each node has neighbours of its own, so a group goes at the pace of the replica that holds it back least (bug 1250).
-    pub async fn admit_long_job(
-        &self,
-        tenant: Tenant,
-        bytes: usize,
-        is_outpaced: impl Fn() -> bool,
-    ) -> Result<Permit, Rejected> {
-        let admit = |tenant| self.admit(Request::new(Class::LongApply, tenant).holding(bytes));
-        let outpaced = async {
-            while !is_outpaced() {
-                tokio::time::sleep(LOOK_AT_PEERS_EVERY).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            () = outpaced => admit(Tenant::default()).await,
-            permit = admit(tenant) => permit,
+    /// Charges a project for this worker's `time` beyond what an ordinary call takes. While calls wait for their turns, others go first.
+    pub fn charge_work(&self, tenant: Tenant, time: Duration) {
+        for class in [Class::Call, Class::Forwarded] {
+            let request = Request::new(class, tenant).costing(time.div_duration_f64(WORK_PER_CALL) as u64);
+            self.own.spend(class, |controller, now| controller.charge(now, request));
         }
     }
 
-    /// Counts the time that a long apply took.
-    pub fn charge_long_apply(&self, tenant: Tenant, took: Duration) {
-        self.spend(Class::LongApply, tenant, |controller, now| {
-            controller.charge_long_apply(now, tenant, took)
-        });
-    }
-
-    fn spend<R>(
-        &self,
-        class: Class,
-        tenant: Tenant,
-        act: impl FnOnce(&mut Controller<Waiter>, Instant) -> R,
-    ) -> R {
-        let cell = self.cell(class);
-        let (result, needs_attention) = cell.act(|controller, now| {
-            let result = act(controller, now);
-            let is_marked = class.scope() == Scope::Node && controller.debt(now, class, tenant).is_some();
-            if is_marked {
-                cell.marks[class as usize].fetch_or(project_mark(tenant), Relaxed);
-            }
-            (result, is_marked || controller.waiting(class) > 0 || controller.wants_turn(class))
-        });
-        if needs_attention {
-            cell.needs_attention.notify_one();
-        }
-        result
-    }
-
-    /// Whether the project may have an account or a backlog in one of the node's classes. It takes no lock.
-    fn is_marked(&self, class: Class, tenant: Tenant) -> bool {
-        self.node.marks[class as usize].load(Relaxed) & project_mark(tenant) != 0
-    }
-
-    /// How long the project would wait for its quota in one of the node's classes, if at all.
-    pub fn debt(&self, class: Class, tenant: Tenant) -> Option<Duration> {
-        self.is_marked(class, tenant).then(|| self.node.look(|it| it.debt(Instant::now(), class, tenant)))?
-    }
-
-    /// Whether the project has a backlog in one of the node's classes.
-    pub fn is_behind(&self, class: Class, tenant: Tenant) -> bool {
-        self.is_marked(class, tenant) && self.node.look(|it| it.is_behind(Instant::now(), class, tenant))
-    }
-
-    /// Whether that backlog is very large.
-    pub fn is_far_behind(&self, class: Class, tenant: Tenant) -> bool {
-        self.is_marked(class, tenant) && self.node.look(|it| it.is_far_behind(Instant::now(), class, tenant))
-    }
-
-    /// Takes a cost off the project's account in one of the node's classes.
-    pub fn refund(&self, class: Class, tenant: Tenant, cost: u64) {
-        if self.is_marked(class, tenant) {
-            self.node.controller.lock().refund(class, tenant, cost);
-        }
-    }
-
-    /// Takes note that a project is using the node. Shares apply only while several are.
-    pub fn note_project(&self, tenant: Tenant) {
-        if tenant != Tenant::default()
-            && self.own.controller.lock().note_project(Instant::now(), tenant, NOTE_PROJECTS_EVERY)
-        {
-            self.node.act(|controller, now| controller.note_project(now, tenant, Duration::ZERO));
-        }
+    /// How far the project's long applies are behind.
+    pub fn backlog(&self, tenant: Tenant) -> Backlog {
+        let find = || self.node.look(|it| it.backlogs(Instant::now()).find(|(behind, _)| *behind == tenant));
+        self.node
+            .has_backlogs
+            .load(Relaxed)
+            .then(find)
+            .flatten()
+            .map_or(Backlog::None, |(_, backlog)| backlog)
     }
 
     /// Whether this worker is keeping clients' calls waiting, or is holding commits back.
@@ -269,9 +198,9 @@ impl Admission {
         self.own.look(Controller::is_overloaded)
     }
 
-    /// Whether calls that this worker has refused once are waiting for room.
-    pub fn do_retries_wait(&self) -> bool {
-        self.own.look(Controller::do_retries_wait)
+    /// Whether commits are waiting for long, for whatever reason.
+    pub fn are_commits_late(&self) -> bool {
+        self.own.look(|controller| controller.is_late(Class::Commit))
     }
 
     /// Whether this worker is holding commits back, small or large, because its links to a majority are full.
@@ -291,23 +220,4 @@ impl Admission {
 /// classes. Work that takes a permit of the whole node must not keep it meanwhile, so it goes through here.
 pub async fn in_own_task<T: 'static>(work: impl Future<Output = T> + 'static) -> T {
     AbortOnDropHandle::new(spawn_local(work)).await.expect("only its handle can end the task")
-}
-
-#[cfg(test)]
-mod tests {
-    use std::cell::Cell;
-
-    use super::*;
-
-    /// Bug 1250.
-    #[tokio::test]
-    async fn a_long_apply_waits_for_its_share_only_until_a_peer_has_gone_ahead() {
-        let [own, node] = [(); 2].map(|()| ControllerCell::new(&Settings::default()));
-        let (admission, importer, looks) = (Admission { own, node }, Tenant(1), Cell::new(0));
-        [importer, Tenant(2)].into_iter().for_each(|tenant| admission.note_project(tenant));
-        admission.charge_long_apply(importer, Duration::from_secs(3600));
-        let admitting = admission.admit_long_job(importer, 0, || looks.replace(looks.get() + 1) == 2);
-        assert!(tokio::time::timeout(Duration::from_secs(30), admitting).await.unwrap().is_ok());
-        assert_eq!(looks.get(), 3, "it did not wait for its share");
-    }
 }

@@ -1,42 +1,26 @@
-//! Commits at this node's own replicas, and what large ones cost their projects.
+//! Commits at this node's own replicas.
 
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::future::LocalBoxFuture;
-use quorate_admission::{Class, Limit, Priority, Rejected, Request};
+use quorate_admission::{Backlog, Class, Limit, Priority, Rejected, Request};
 use quorate_entity::Outcome;
-use quorate_protocol::{Answer, GroupId, Partition, RegionId, Tenant, TxnId};
-use quorate_route::{FREE_GROUPS, WriteLife};
+use quorate_protocol::{Answer, GroupId, Partition, RegionId, Tenant};
+use quorate_route::WriteLife;
 use quorate_transport::deadline_by_boot_clock;
 use tokio::time::sleep;
 
 use crate::{AttemptError, CommitRequest, Worker, count_refusal};
 
 /// A commit costs as much as this many bytes, on top of its own.
-pub(crate) const FIXED_COST: u64 = 8 << 10;
+const FIXED_COST: u64 = 8 << 10;
 /// What a commit holds in the protocol beside its body.
 const FIXED_BYTES: usize = 2 << 10;
 /// An aborted commit is answered after a random part of this time. Clients that lose together and retry at once would
 /// stay in step, and then only every other round would have a winner.
 const ABORT_JITTER: Duration = Duration::from_millis(40);
-/// The commit of a project that is over its share is refused after this time. An instant refusal would only bring it
-/// back sooner.
-const REFUSE_AFTER: Duration = Duration::from_millis(150);
-
-/// What all replicas together spend on one byte of a large commit: sending, logging, flushing and compacting it.
-const NANOS_PER_BYTE: u64 = 200;
-/// What all replicas together spend on one group of a commit that has many.
-const MICROS_PER_GROUP: u64 = 2000;
-/// Each small commit pays for this much of a large one, so that a busy project's few large writes never wait.
-const BYTES_EARNED_BY_A_SMALL_COMMIT: usize = 2 << 10;
-/// A part of a commit that waits for its share looks this often whether another part has been admitted.
-const LOOK_FOR_TAB_EVERY: Duration = Duration::from_millis(20);
-
-fn cost_of(bytes: usize) -> Duration {
-    Duration::from_nanos(bytes as u64 * NANOS_PER_BYTE)
-}
 
 impl Worker {
     /// Puts a transaction in its group's log at this node's replica, on whichever worker owns the group, and returns
@@ -74,11 +58,8 @@ impl Worker {
             return Err(AttemptError::Elsewhere);
         }
         let (tenant, bytes, admission) = (txn.tenant, txn.body.len(), self.admission());
-        if let Some(rejected) =
-            self.over_share(tenant, group).filter(|_| group != quorate_cluster::SYSTEM_GROUP)
-        {
-            sleep(REFUSE_AFTER).await;
-            return Err(count_refusal(rejected).into());
+        if self.would_add_to_backlog(tenant, group) && group != quorate_cluster::SYSTEM_GROUP {
+            return Err(count_refusal(Rejected::new(Class::LongApply, Limit::Quota)).into());
         }
         self.meters.borrow_mut().commits += 1;
         self.check_in_service()?;
@@ -88,7 +69,8 @@ impl Worker {
         let small = Request::new(Class::Commit, tenant)
             .holding(FIXED_BYTES + if bytes > large { 0 } else { bytes })
             .costing(bytes.min(large) as u64 + if is_prepaid { 0 } else { FIXED_COST })
-            .with(if is_prepaid { Priority::Prepaid } else { Priority::Normal });
+            .with(if is_prepaid { Priority::Prepaid } else { Priority::Normal })
+            .by(life.deadline());
         let mut permit = admission.admit(small).await?;
         if bytes > large {
             permit = admission.admit(Request::new(Class::LargeCommit, tenant).holding(bytes)).await?;
@@ -106,7 +88,8 @@ impl Worker {
             .await
         {
             Answer::Decided(outcome) => {
-                let outcome = self.shorten(tenant, outcome, max_result_bytes.max(large));
+                // A rollback of a few bytes gets an outcome that can have megabytes.
+                let outcome = Outcome::shorten(&outcome, max_result_bytes.max(large)).unwrap_or(outcome);
                 if let Ok(Outcome::Aborted { .. }) = Outcome::decode(&outcome) {
                     driver.tell(move |host, now| host.note_conflict(now, group, &writes));
                     sleep(ABORT_JITTER.mul_f64(rand::random())).await;
@@ -119,82 +102,24 @@ impl Worker {
 
     /// A chosen entry must be applied and answered, so the only way to bound what a project's entries cost is to
     /// refuse its next commits. While the backlog is small, that is only those which would wait behind it.
-    fn over_share(&self, tenant: Tenant, group: GroupId) -> Option<Rejected> {
+    fn would_add_to_backlog(&self, tenant: Tenant, group: GroupId) -> bool {
         let driver = self.driver(self.options().partition_of(group));
-        let would_wait = || driver.look(|host, _| host.awaits_long_apply(group) && !host.is_outpaced(group));
-        if self.admission().is_behind(Class::LongApply, tenant)
-            && (would_wait() || self.admission().is_far_behind(Class::LongApply, tenant))
-        {
-            return Some(Rejected::new(Class::LongApply, Limit::Quota));
+        match self.admission().backlog(tenant) {
+            Backlog::None => false,
+            Backlog::Some => driver.look(|host, _| host.awaits_long_apply(group) && !host.is_outpaced(group)),
+            Backlog::Large => true,
         }
-        let retry_after = self.admission().debt(Class::LargeOutcome, tenant)?;
-        Some(Rejected { class: Class::LargeOutcome, limit: Limit::Quota, retry_after })
     }
 
-    /// Cuts an outcome's results to the `room` that its request has paid for. A rollback of a few bytes gets an
-    /// outcome that can have megabytes, and every replica has read that, so the project is charged for the excess.
-    fn shorten(&self, tenant: Tenant, outcome: Bytes, room: usize) -> Bytes {
-        let Some(shorter) = Outcome::shorten(&outcome, room) else { return outcome };
-        // Many calls can share one outcome, and must not keep their project waiting for minutes.
-        if self.admission().debt(Class::LargeOutcome, tenant).is_none() {
-            self.admission().charge(Class::LargeOutcome, tenant, cost_of(outcome.len() - shorter.len()));
-        }
-        shorter
-    }
-
-    /// Call it once before a commit of `bytes` to so many `groups` is stamped. A large or a wide one waits until its project is
-    /// out of debt. It pays for both at once, since a second payment would wait for the debt of the first, and might never be made.
-    /// For the same reason, of the calls that are each `part_of` one commit, only the first waits.
-    pub async fn pay_for_commit(
+    /// Waits for the admission of so many commits, which are then sent as prepaid. A refused commit wastes its transaction, so a
+    /// transaction calls this before its first read.
+    pub async fn prepay_commits(
         &self,
         tenant: Tenant,
-        part_of: Option<TxnId>,
-        (bytes, groups): (usize, usize),
+        commits: usize,
         deadline: Instant,
     ) -> Result<(), Rejected> {
-        let micros = |bytes| cost_of(bytes).as_micros() as u64;
-        let bytes = if bytes > self.options().protocol.large_entry { bytes } else { 0 };
-        let groups = if groups > FREE_GROUPS { groups } else { 0 };
-        let cost = micros(bytes) + MICROS_PER_GROUP * groups as u64;
-        if cost == 0 {
-            self.admission().refund(Class::BulkWrite, tenant, micros(BYTES_EARNED_BY_A_SMALL_COMMIT));
-            return Ok(());
-        }
-        let request = Request::new(Class::BulkWrite, tenant).holding(bytes).costing(cost);
-        let on_tab = async {
-            let Some(commit) = part_of else { return std::future::pending().await };
-            while !self.shared.tabs.lock().add(tenant, commit, (bytes, groups)) {
-                sleep(LOOK_FOR_TAB_EVERY).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            () = on_tab => self.admission().charge(Class::BulkWrite, tenant, Duration::from_micros(cost)),
-            admitted = self.admission().admit(request.by(deadline)) => {
-                admitted?;
-                part_of.into_iter().for_each(|commit| self.shared.tabs.lock().open(tenant, commit, (bytes, groups)));
-            }
-        }
-        // Every replica stores the commits of all regions. A flood would make each region overdraw at the same
-        // moment, so a commit that overdraws goes at a random point of the time that it takes to pay for it.
-        if let Some(debt) = self.admission().debt(Class::BulkWrite, tenant).filter(|_| bytes > 0) {
-            sleep(debt.min(deadline.saturating_duration_since(Instant::now()) / 2).mul_f64(rand::random()))
-                .await;
-        }
-        Ok(())
-    }
-
-    /// Waits for the admission of so many commits, which are then sent as prepaid.
-    pub async fn prepay_commits(&self, tenant: Tenant, commits: usize) -> Result<(), Rejected> {
-        self.admission()
-            .admit(Request::new(Class::Commit, tenant).costing(FIXED_COST * commits as u64))
-            .await
-            .map(drop)
-    }
-
-    /// Call it before each group of a wide commit whose groups succeed or fail one by one. It waits until the project is out of debt.
-    pub async fn pay_for_group(&self, tenant: Tenant, deadline: Instant) -> Result<(), Rejected> {
-        let request = Request::new(Class::BulkWrite, tenant).costing(MICROS_PER_GROUP).by(deadline);
-        self.admission().admit(request).await.map(drop)
+        let request = Request::new(Class::Commit, tenant).costing(FIXED_COST * commits as u64);
+        self.admission().admit(request.by(deadline)).await.map(drop)
     }
 }

@@ -25,7 +25,7 @@ use crate::signal::Signal;
 use crate::snapshots::{Snapshot, Snapshots};
 use crate::validate::is_spoiled;
 use crate::watch::Watched;
-use crate::{Admission, Permit, boot_clock};
+use crate::{Permit, boot_clock};
 
 /// Tells one partition's [`Host`] what has happened and when. The messages and answers that come of it are passed
 /// on at once, in order. Its votes and its jobs for the disk wait for the end of the worker's turn.
@@ -34,7 +34,6 @@ use crate::{Admission, Permit, boot_clock};
 pub struct Driver {
     pub(crate) partition: Partition,
     shared: Arc<Shared>,
-    admission: Admission,
     state: RefCell<Option<Box<State>>>,
     has_left: Notify,
     departures: Cell<u64>,
@@ -93,7 +92,6 @@ impl Driver {
         partition: Partition,
         saved: Option<Saved>,
         shared: Arc<Shared>,
-        admission: Admission,
         snapshots: Rc<RefCell<Snapshots>>,
         end_of_turn: Rc<Signal>,
     ) -> Rc<Driver> {
@@ -128,7 +126,6 @@ impl Driver {
         Rc::new(Driver {
             partition,
             shared,
-            admission,
             state,
             has_left: Notify::new(),
             departures: Cell::new(0),
@@ -484,8 +481,6 @@ impl Driver {
             let jobs = std::mem::take(&mut state.host.output().jobs);
             self.shared.store.cached().prefetch_for(first_few(&jobs));
             for job in jobs.into_iter().filter(|_| !self.shared.failure.has_happened()) {
-                // A project needs this node's votes even if none of its clients is in this region.
-                self.admission.note_project(job.tenant());
                 if let Some(group) = job.long_apply_to()
                     && let Ok(view) = self.shared.store.view(group, Reach::Memory)
                 {

@@ -30,7 +30,7 @@ use crate::{AttemptError, Permit, ReadRequest, Worker};
 
 /// The most work that a read may do on a thread that others are waiting for, in about nanoseconds.
 const SHORT: u64 = 256 << 10;
-/// Up to this much work is free of charge. A project that is in debt gets no more than this on such a thread.
+/// Up to this much work is free of charge.
 pub(crate) const ORDINARY: u64 = 96 << 10;
 /// A read may have fetched one large entity before it finds that it is too long.
 const MAX_OVERRUN: u64 = 1 << 20;
@@ -39,8 +39,6 @@ const MEDIUM: u64 = 8 << 20;
 /// A long query returns a partial batch after this time, if it can. With its second evaluation, that is about when another
 /// region would be asked as well.
 const HURRY_AFTER: Duration = Duration::from_millis(500);
-/// An expensive read that has no thread by then is refused, in time for its client to hear why.
-const MAX_WAIT: Duration = Duration::from_secs(3);
 /// What sending one byte of a reply costs the workers, in nanoseconds.
 const NANOS_PER_REPLY_BYTE: u64 = 2;
 /// A larger reply is counted by its bytes. The memory of smaller ones is bounded by the number of requests in
@@ -92,13 +90,11 @@ impl Worker {
         view: Result<View, Error>,
         deadline: Instant,
     ) -> Result<Evaluation<'a>, AttemptError> {
-        let is_in_debt = self.admission().debt(Class::MediumRead, request.read.tenant()).is_some();
-        let short = if is_in_debt { ORDINARY } else { SHORT };
         let from_memory = match view {
             Err(Error::WouldBlock) => Err(None),
             view => {
                 let view = self.or_fail(view)?;
-                match read_metered(&view, view.head().applied, &request.read, &Meter::allowing(short)) {
+                match read_metered(&view, view.head().applied, &request.read, &Meter::allowing(SHORT)) {
                     Ok(Ok(reply))
                         if reply.work <= ORDINARY
                             && reply.body.len() <= LARGE_REPLY
@@ -112,7 +108,7 @@ impl Worker {
                 }
             }
         };
-        Ok(Either::Right(Box::pin(self.go_on(request, from_memory, short, deadline))))
+        Ok(Either::Right(Box::pin(self.go_on(request, from_memory, deadline))))
     }
 
     /// For a read that is cold, long or large. `from_memory` is what has come of it so far, or if that needed the
@@ -121,7 +117,6 @@ impl Worker {
         &self,
         request: &Arc<ReadRequest>,
         from_memory: Result<(Result<Reply, Unanswered>, View), Option<View>>,
-        short: u64,
         deadline: Instant,
     ) -> Result<(Reply, View), AttemptError> {
         let (tenant, admission) = (request.read.tenant(), self.admission());
@@ -129,35 +124,34 @@ impl Worker {
             Ok(done) => done,
             Err(view) => {
                 let attempt = self.attempt(request, view);
-                self.or_fail(self.shared.pools.reads.run(move || attempt.run(&Meter::allowing(short))).await)?
+                self.or_fail(self.shared.pools.reads.run(move || attempt.run(&Meter::allowing(SHORT))).await)?
             }
         };
         let work =
             result.as_ref().map_or_else(|unanswered| unanswered.work.min(MAX_OVERRUN), |reply| reply.work);
         if work > ORDINARY {
             let evaluations = if result.is_ok() { 2 } else { 1 };
-            admission.charge(Class::HeavyRead, tenant, Duration::from_nanos(evaluations * work));
+            admission.charge_work(tenant, Duration::from_nanos(evaluations * work));
         }
         if let Ok(reply) = result {
-            return self.account_for(request, reply, view, Class::HeavyRead).await;
+            return self.account_for(request, reply, view).await;
         }
         // This runs apart from the caller's task, for the reason that `in_own_task` gives.
         let request = request.clone();
         let at_length = move |worker: Rc<Worker>| async move {
             let (reply, view) = worker.evaluate_at_length(&request, view, deadline).await?;
-            worker.account_for(&request, reply, view, Class::MediumRead).await
+            worker.account_for(&request, reply, view).await
         };
         self.workers.call(self.index(), at_length).await
     }
 
-    /// Tells the store of a finished read, charges its project in `class` for sending the reply, and counts the
+    /// Tells the store of a finished read, charges its project for sending the reply, and counts the
     /// reply's memory.
     async fn account_for(
         &self,
         request: &ReadRequest,
         mut reply: Reply,
         view: View,
-        class: Class,
     ) -> Result<(Reply, View), AttemptError> {
         let (tenant, admission) = (request.read.tenant(), self.admission());
         self.shared.store.offer_listing(&view, &request.read, &reply);
@@ -165,11 +159,8 @@ impl Worker {
             self.shared.store.grant(request.group, wish);
         }
         if reply.work > ORDINARY {
-            admission.charge(
-                class,
-                tenant,
-                Duration::from_nanos(reply.body.len() as u64 * NANOS_PER_REPLY_BYTE),
-            );
+            admission
+                .charge_work(tenant, Duration::from_nanos(reply.body.len() as u64 * NANOS_PER_REPLY_BYTE));
         }
         reply.body = self.count_reply(tenant, reply.body).await?;
         Ok((reply, view))
@@ -191,31 +182,30 @@ impl Worker {
             let (result, view) = self.or_fail(done.await)?;
             return Ok((result.map_err(|_| AttemptError::Elsewhere)?, view));
         }
-        let (mut wish, start_by) = (None, deadline.min(Instant::now() + MAX_WAIT));
-        for class in [Class::MediumRead, Class::LongRead] {
+        let (mut wish, end) = (None, deadline.min(Instant::now() + quorate_route::ROUTE_TIMEOUT));
+        for class in [Class::Background, Class::LongRead] {
             let attempt = attempt();
-            let asked = Request::new(class, request.read.tenant()).holding(request.read.size()).by(start_by);
-            let done = self.run_in_background(asked, move |is_abandoned| {
+            let asked = Request::new(class, request.read.tenant()).holding(request.read.size()).by(end);
+            let done = self.run_with_permit(asked, move |is_abandoned, permit| {
                 let began = Instant::now();
                 let time = deadline.saturating_duration_since(began);
                 let owner = || match pace(began.elapsed(), time) {
                     _ if is_abandoned() => Signal::Abandon,
-                    Signal::Hurry if class == Class::MediumRead => Signal::Proceed,
+                    Signal::Hurry if class == Class::Background => Signal::Proceed,
                     signal => signal,
                 };
                 let mut beside = Duration::ZERO;
                 let done = match class {
-                    Class::MediumRead => attempt.run(&Meter::new(MEDIUM, &owner)),
+                    Class::Background => attempt.run(&Meter::new(MEDIUM, &owner)),
                     _ => attempt.run_by(|view, read| read_at_length(view, read, &owner, &mut beside)),
                 };
-                (done, beside)
+                permit.borrow().charge(beside);
+                done
             });
-            let (done, beside) = done.await?;
-            self.admission().charge(class, request.read.tenant(), beside);
-            match self.or_fail(done)? {
+            match self.or_fail(done.await?)? {
                 (Ok(reply), view) => return Ok((reply, view)),
                 (Err(Unanswered { why: Stopped::Abandoned, .. }), _) => {
-                    return Err(Rejected::new(class, Limit::Quota).into());
+                    return Err(Rejected::new(class, Limit::Turn).into());
                 }
                 (Err(unanswered), _) => wish = unanswered.wish,
             }

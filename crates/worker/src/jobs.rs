@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
+use quorate_admission::{Class, Request};
 use quorate_protocol::{Job, Partition, Tenant};
 use tokio::task::spawn_local;
 
@@ -74,10 +75,9 @@ impl Worker {
     /// Projects take turns at expensive applies. So an expensive transaction delays its own group, and a flood
     /// of them delays its own project, and neither delays anybody else.
     async fn run_long_job(self: Rc<Self>, partition: Partition, tenant: Tenant, job: Job) {
-        let (driver, group) = (self.driver(partition), job.long_apply_to());
-        let is_outpaced = || group.is_some_and(|group| driver.look(|host, _| host.is_outpaced(group)));
-        let admitting = Box::pin(self.admission().admit_long_job(tenant, job.long_bytes(), is_outpaced));
-        let Some(_permit) = driver.while_here(admitting).await else {
+        let (driver, request) = (self.driver(partition), Request::new(Class::LongApply, tenant));
+        let admitting = Box::pin(self.admission().admit(request.holding(job.long_bytes())));
+        let Some(permit) = driver.while_here(admitting).await else {
             return self
                 .shared
                 .owners
@@ -90,7 +90,7 @@ impl Worker {
             (done, thread_time().saturating_sub(began))
         };
         let (done, took) = self.shared.pools.long_jobs.run(run).await;
-        self.admission().charge_long_apply(tenant, took);
+        permit.iter().for_each(|permit| permit.charge(took));
         match done {
             Some(Ok(done)) => driver.tell(|host, now| host.done(now, done)),
             Some(Err(error)) => self.shared.failure.report(error),

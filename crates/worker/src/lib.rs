@@ -43,7 +43,6 @@ mod signal;
 mod snapshots;
 mod spread;
 mod survey;
-mod tabs;
 mod turns;
 mod validate;
 mod vigour;

@@ -81,7 +81,6 @@ pub struct Shared {
     pub is_stopping: AtomicBool,
     /// The admission classes that are counted for the whole node.
     pub admission: Arc<ControllerCell>,
-    pub(crate) tabs: Mutex<crate::tabs::Tabs>,
     /// What each worker last measured.
     pub loads: Vec<Mutex<Load>>,
     /// [`Load::cpu`], in percent.

@@ -162,7 +162,7 @@ impl Worker {
         let view = match self.shared.store.view(group, Reach::Memory) {
             Err(Error::WouldBlock) => {
                 let (store, asked) =
-                    (self.shared.store.clone(), Request::new(Class::MediumRead, Tenant::default()));
+                    (self.shared.store.clone(), Request::new(Class::Background, Tenant::default()));
                 self.run_in_background(asked.by(deadline), move |_| store.view(group, Reach::Disk)).await?
             }
             view => view,

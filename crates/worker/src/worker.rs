@@ -26,7 +26,9 @@ use crate::signal::Signal;
 use crate::snapshots::Snapshots;
 use crate::spread::load_of_memory;
 use crate::vigour::{self, Stamina};
-use crate::{Admission, AttemptError, Driver, Options, PerWorker, batch_window, boot_clock, count_refusal};
+use crate::{
+    Admission, AttemptError, Driver, Options, PerWorker, Permit, batch_window, boot_clock, count_refusal,
+};
 
 /// How often waiting requests are looked at, limits are adjusted, and snapshots are expired.
 pub(crate) const TICK: Duration = Duration::from_millis(5);
@@ -88,14 +90,7 @@ impl Worker {
         )));
         let driver = |partition| {
             let saved = saved.remove(&partition);
-            Driver::new(
-                partition,
-                saved,
-                shared.clone(),
-                admission.clone(),
-                snapshots.clone(),
-                end_of_turn.clone(),
-            )
+            Driver::new(partition, saved, shared.clone(), snapshots.clone(), end_of_turn.clone())
         };
         let drivers = Partition::all(shared.options.partitions).map(driver).collect();
         let (turns, jobs, syncs) = Default::default();
@@ -217,12 +212,21 @@ impl Worker {
         request: Request,
         work: impl FnOnce(&dyn Fn() -> bool) -> T + Send + 'static,
     ) -> Result<T, Rejected> {
-        let permit = self.admission.admit(request).await?;
-        let ((sender, result), admission) = (tokio::sync::oneshot::channel(), self.admission.clone());
+        self.run_with_permit(request, |is_abandoned, _| work(is_abandoned)).await
+    }
+
+    /// The same, for work that may exchange its permit for one of another class.
+    pub(crate) async fn run_with_permit<T: Send + 'static>(
+        &self,
+        request: Request,
+        work: impl FnOnce(&dyn Fn() -> bool, &RefCell<Permit>) -> T + Send + 'static,
+    ) -> Result<T, Rejected> {
+        let permit = RefCell::new(self.admission.admit(request).await?);
+        let (sender, result) = tokio::sync::oneshot::channel();
         self.shared.pools.expensive.spawn(move || {
             let began = thread_time();
-            let result = work(&|| sender.is_closed());
-            admission.charge(request.class, request.tenant, thread_time().saturating_sub(began));
+            let result = work(&|| sender.is_closed(), &permit);
+            permit.borrow().charge(thread_time().saturating_sub(began));
             // The work counts as in progress until its result is taken, so that results cannot pile up.
             _ = sender.send((result, permit));
         });
@@ -405,7 +409,10 @@ impl Worker {
         };
         *self.shared.loads[self.index].lock() = load;
         let before = self.admission.own.look(|controller| controller.catch_up_windows());
-        self.admission.own.act(|controller, now| controller.adjust(now, &load));
+        self.admission.own.act(|controller, now| {
+            controller.remove_abandoned(|waiter| waiter.is_closed());
+            controller.adjust(now, &load)
+        });
         if self.admission.own.look(|controller| controller.catch_up_windows()) != before {
             self.configure_hosts();
         }

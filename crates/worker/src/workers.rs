@@ -62,7 +62,6 @@ impl Workers {
             gatherer: crate::gather::Gatherer::new(options.admission.memory),
             lowest_floor: 0.into(),
             feeds: Default::default(),
-            tabs: Default::default(),
             is_stopping: false.into(),
             cpu_percent: 0.into(),
             made_bytes: Arc::default(),
@@ -221,8 +220,8 @@ async fn tend_shared_classes(shared: Arc<Shared>) {
     let (cell, mut meter) = (&shared.admission, CpuMeter::default());
     let [mut adjusted, mut measured] = [Instant::now(); 2];
     loop {
-        let is_in_use = cell.publish_marks() || cell.look(|controller| controller.has_waiters());
-        match is_in_use {
+        cell.publish_backlogs();
+        match cell.look(|controller| controller.has_waiters()) {
             true => tokio::time::sleep(2 * TICK).await,
             false => _ = timeout(MEASURE_CPU_EVERY, cell.needs_attention.notified()).await,
         }

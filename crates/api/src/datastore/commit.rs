@@ -4,19 +4,18 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use quorate_admission::{Class, Limit, Priority, Request};
+use quorate_admission::{Class, Priority, Request};
 use quorate_call::effect::{Failure, left_in_doubt};
 use quorate_call::message::Message;
 use quorate_call::parts::commit_parts;
 use quorate_call::results::Results;
-use quorate_call::writes::{PREPAID_GROUPS, Writes, groups_beyond};
+use quorate_call::writes::Writes;
 use quorate_call::{MAX_INLINE_WEIGHT, errors};
 use quorate_entity::{Commit, Committed, Fingerprint, Mutation, Outcome, ReadSet};
 use quorate_node::{Error, WRITE_LIFE};
 use quorate_protocol::{GroupId, Txn, TxnId};
-use quorate_route::FREE_GROUPS;
+use quorate_txn::PATIENCE;
 use quorate_txn::spanning::Plan;
-use quorate_txn::{Fate, PATIENCE};
 use quorate_worker::{CommitRequest, in_own_task};
 use tonic::{Code, Status};
 
@@ -60,30 +59,6 @@ impl Call<'_> {
     /// `size` is about how many bytes the mutations hold.
     pub(super) async fn commit(&self, writes: Writes, size: usize) -> Result<Message, Status> {
         let Writes { id, transactional, mut mutations, mut results } = writes;
-        // The commit of a transaction that is not open here sends no mutations, so it has nothing to pay for. And it
-        // must never be told that it did nothing: this very call may have reached the home, and lost the answer.
-        if self
-            .errand_sends_mutations()
-            .unwrap_or_else(|| self.handle.is_none_or(|handle| self.is_open(handle)))
-        {
-            // A gateway's copy must keep most of its short life for the log. The gateway sends another if the wait is longer.
-            let left = || self.deadline.saturating_duration_since(Instant::now());
-            let until = self.caller.errand().map_or(self.deadline, |_| self.deadline - left() * 2 / 3);
-            let groups = groups_beyond(FREE_GROUPS, &mutations).map_or(1, |it| it.min(PREPAID_GROUPS));
-            let groups = if self.is_reader() {
-                groups
-            } else {
-                groups.max(self.caller.needs.groups_to_pay_for.min(PREPAID_GROUPS))
-            };
-            let part_of = self.caller.errand().filter(|_| !transactional).map(|_| id);
-            let paid = self.router.worker().pay_for_commit(self.tenant, part_of, (size, groups), until).await;
-            if let Some(errand) = self.caller.errand()
-                && paid.is_err_and(|why| why.limit == Limit::Quota || Instant::now() >= until)
-            {
-                *errand.fate.lock() = Fate::Deferred;
-            }
-            paid.map_err(|why| self.refusal(why))?;
-        }
         let is_atomic = transactional || self.handle.is_some();
         self.check_erasures(&mutations, is_atomic)?;
         let has_read_beyond = mutations.first().is_some_and(|first| self.has_read_beyond(first.group));
@@ -138,7 +113,7 @@ impl Call<'_> {
         let origin = self.origin();
         let sending = async move {
             let txn = if bytes > MAX_INLINE_WEIGHT {
-                let request = Request::new(Class::Prepare, tenant).holding(bytes).with(Priority::Prepaid);
+                let request = Request::new(Class::Background, tenant).holding(bytes).with(Priority::Prepaid);
                 let request = request.by(deadline.min(Instant::now() + MAX_WAIT_TO_COMPRESS));
                 let compressed =
                     router.worker().run_in_background(request, move |_| commit.into_checked_txn(group)).await;
@@ -286,23 +261,13 @@ impl Call<'_> {
     }
 
     async fn commit_groups(&self, groups: Groups, results: &mut Results) -> Result<(), Status> {
-        let (wanted, begun) = (groups.len().min(GROUPS_AT_ONCE), std::cell::Cell::new(0));
-        let results = RefCell::new(results);
-        let pay = async || match begun.replace(begun.get() + 1) >= PREPAID_GROUPS {
-            true => self
-                .router
-                .worker()
-                .pay_for_group(self.tenant, self.deadline)
-                .await
-                .map_err(|why| self.refusal(why)),
-            false => Ok(()),
-        };
+        let (wanted, results) = (groups.len().min(GROUPS_AT_ONCE), RefCell::new(results));
         let commit = async |(group, (places, mutations))| {
             let committed = self.try_blind(TxnId(unguessable()), group, mutations).await?;
             results.borrow_mut().add(places, committed);
             Ok(())
         };
-        let ended = commit_parts(groups, || self.widen(wanted), pay, commit).await;
+        let ended = commit_parts(groups, || self.widen(wanted), commit).await;
         ended.map_err(|failure| failure.into_status(self.caller.library))
     }
 }
@@ -368,7 +333,7 @@ fn sort(mutations: Vec<Mutation>, is_atomic: bool, has_read_beyond: bool) -> Des
 mod tests {
     use std::future::ready;
 
-    use quorate_admission::Rejected;
+    use quorate_admission::{Limit, Rejected};
 
     use super::*;
 

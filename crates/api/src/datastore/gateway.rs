@@ -21,7 +21,7 @@ use quorate_protocol::{GroupId, Instant, RegionId};
 use quorate_route::{Error, WriteLife};
 use quorate_txn::{Fate, Issuer, Report, Step, Ticket};
 use quorate_worker::uptime;
-use tonic::{Code, Status};
+use tonic::Status;
 
 use super::commit::Source;
 use super::fence::Patience;
@@ -66,10 +66,6 @@ impl Datastore {
         let version = errand.as_ref().and_then(|errand| *errand.version.lock());
         let fate = match errand {
             Some(errand) => *errand.fate.lock(),
-            None if needs.groups_to_pay_for > 0 => match result.as_ref().map_err(Status::code) {
-                Err(Code::Unavailable) if !self.router.is_cut_off() => Fate::Deferred,
-                _ => Fate::Nothing,
-            },
             None if method.writes() => Fate::Unknown,
             None => Fate::Nothing,
         };

@@ -1,10 +1,9 @@
 //! The calls of `google.datastore.admin.v1.DatastoreAdmin` for a project's indexes.
 
 use std::collections::BTreeSet;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use prost::Message as _;
-use quorate_admission::{Class, Request};
 use quorate_call::indexes::IndexCall;
 use quorate_call::message::Message;
 use quorate_call::{errors, invalid};
@@ -16,7 +15,7 @@ use tonic::Status;
 use super::Call;
 
 /// What a call takes of its worker's time for each of its project's indexes.
-const MICROS_PER_INDEX: u64 = 3;
+const TIME_PER_INDEX: Duration = Duration::from_micros(3);
 const PACKAGE: &str = "google.datastore.admin.v1";
 
 #[derive(prost::Message)]
@@ -54,9 +53,7 @@ impl Call<'_> {
         let (reader, name) = (membership.clone(), project.to_owned());
         let declared = in_own_task(async move { reader.project_indexes(&name, deadline).await }).await;
         let declared = declared.map_err(errors::failed_harmlessly)?;
-        let work =
-            Request::new(Class::HeavyRead, self.tenant).costing(MICROS_PER_INDEX * declared.len() as u64);
-        self.router.worker().admission().admit(work.by(deadline)).await.map_err(|why| self.refusal(why))?;
+        self.router.worker().admission().charge_work(self.tenant, TIME_PER_INDEX * declared.len() as u32);
         let find = |id: &str| {
             let missing = || {
                 Status::not_found(

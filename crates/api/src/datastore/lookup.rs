@@ -25,7 +25,6 @@ const GROUPS_AT_ONCE: usize = 128;
 const FIRST_GUESS: usize = 2 << 10;
 /// A lookup of more groups than this is charged to its project, at this much for each.
 const FREE_GROUPS: usize = 16;
-const MICROS_PER_GROUP: u64 = 20;
 /// A lookup that the node has no memory for defers the rest, if it has answered one in this many of its groups.
 /// Otherwise it fails, since it would take too many replies.
 const LEAST_SHARE: usize = 16;
@@ -83,8 +82,7 @@ impl Call<'_> {
             let at_once = self.widen(pending.len().min(GROUPS_AT_ONCE));
             let (count, spare) = next_wave(&pending, at_once, room);
             if count > FREE_GROUPS {
-                let request =
-                    Request::new(Class::HeavyRead, self.tenant).costing(MICROS_PER_GROUP * count as u64);
+                let request = Request::new(Class::Forwarded, self.tenant).passing().costing(count as u64);
                 let admitted = self.router.worker().admission().admit(request.by(end)).await;
                 admitted.map_err(|why| self.refusal(why))?;
             }

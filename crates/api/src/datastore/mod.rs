@@ -46,7 +46,7 @@ use quorate_protocol::Tenant;
 use quorate_txn::Issuer;
 use quorate_worker::{PerWorker, Permit, in_own_task, uptime};
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tonic::{Code, Status};
+use tonic::Status;
 
 use crate::auth::{Access, Keeper, Pass};
 use crate::metrics::Stopwatch;
@@ -187,13 +187,11 @@ impl Datastore {
         deadline: Instant,
     ) -> Result<Message, Status> {
         let (watch, admission) = (Stopwatch::start(method.into()), self.router.worker().admission());
-        let mut may_return = None;
         let answer = async {
             let Envelope { project, ends_a_transaction } = Envelope::of(method, &bytes)?;
-            // Nobody may use the share of a project that is not theirs.
+            // Nobody may use the turns of a project that is not theirs.
             pass.map_or(Ok(()), |pass| pass.grant.check(Access::Read, Some(project)))?;
             let tenant = tenant_of(project.as_bytes());
-            admission.note_project(tenant);
             // Under overload many calls only wait and are refused, so none is decoded before it is admitted.
             let holds = TASK_BYTES + bytes.len().min(LARGE_CALL_BYTES);
             let request = Request::new(Class::Call, tenant).holding(holds).costing(1);
@@ -206,19 +204,10 @@ impl Datastore {
             let caller = caller.waiting_until(deadline);
             let end = if has_no_id { library.end_without_id(end) } else { end };
             let deadline = if method.reads() { deadline } else { end };
-            // A plain read is cheap, and its bytes do not tell its retry from another client's new read.
-            let leads_to_a_commit = !ends_a_transaction && (method.writes() || caller.errand().is_some());
-            if leads_to_a_commit && bytes.len() <= LARGE_CALL_BYTES {
-                let retry = admission.as_retry(tenant, &bytes);
-                may_return = Some((tenant, bytes.clone(), retry.is_some()));
-                if let Some(priority) = retry {
-                    Box::pin(self.admit_retry(tenant, priority, end)).await?;
-                }
-            }
             let reserved = is_rollback.then(|| self.places_for_rollbacks.try_acquire().ok()).flatten();
             let (_reserved, permit) = match reserved {
                 Some(_) => (reserved, None),
-                None => match admission.admit(request.by(end - DELIVERY)).await {
+                None => match admission.admit(request.by(end)).await {
                     Ok(permit) => (None, Some(permit)),
                     Err(why) if is_rollback => {
                         let place = Box::pin(self.await_place_for_rollback(end - DELIVERY)).await;
@@ -240,27 +229,7 @@ impl Datastore {
                 () = self.node.end_of_drain() => Err(errors::stopped_in_doubt(library)),
             }
         };
-        let answer = answer.await;
-        if let Some((tenant, bytes, was_retry)) = may_return
-            && answer.as_ref().is_err_and(|why| why.code() == Code::Unavailable)
-        {
-            admission.note_refused(tenant, &bytes, was_retry);
-        }
-        watch.stop(answer)
-    }
-
-    /// Holds a call that has been refused before until the worker has time to spare.
-    async fn admit_retry(&self, tenant: Tenant, priority: Priority, end: Instant) -> Result<(), Status> {
-        /// With less time than this, a call would begin only to end in doubt.
-        const TIME_TO_FINISH: Duration = Duration::from_millis(500);
-        let request = Request::new(Class::Retry, tenant).costing(1).with(priority).by(end - TIME_TO_FINISH);
-        self.router
-            .worker()
-            .admission()
-            .admit(request)
-            .await
-            .map(drop)
-            .map_err(|why| refusal(&self.router, why))
+        watch.stop(answer.await)
     }
 
     /// What waits here is small, and is charged to its connection.
@@ -281,7 +250,7 @@ impl Datastore {
             let (caller, grant) = (call.caller.clone(), pass.map(|pass| pass.grant.clone()));
             Box::pin(in_own_task(async move {
                 let (worker, arrived) = (router.worker(), bytes.len());
-                let request = Request::new(Class::Prepare, tenant).holding(arrived).by(deadline);
+                let request = Request::new(Class::Background, tenant).holding(arrived).by(deadline);
                 let step = worker.run_in_background(request, move |_| {
                     prepare(method, &bytes, caller.sender(grant.as_deref()))
                 });

@@ -38,7 +38,6 @@ impl Datastore {
         let (began, project, worker) = (Instant::now(), project_of(method, request)?, self.router.worker());
         let (tenant, grant) = (tenant_of(project.as_bytes()), pass.map(|pass| &*pass.grant));
         grant.map_or(Ok(()), |grant| grant.check(Access::Read, Some(project))).ok()?;
-        worker.admission().note_project(tenant);
         (self.node.check_open().is_ok() && !Part::Request(method).outweighs(request, MAX_WEIGHT))
             .then_some(())?;
 

@@ -51,8 +51,7 @@ impl Datastore {
         pass.map_or(Ok(()), |pass| pass.grant.check(Access::Read, Some(&request.project_id)))?;
         self.node.check_open().map_err(failed_harmlessly)?;
         let (tenant, worker) = (tenant_of(request.project_id.as_bytes()), self.router.worker());
-        worker.admission().note_project(tenant);
-        let asked = Request::new(Class::Prepare, tenant).holding(bytes);
+        let asked = Request::new(Class::Background, tenant).holding(bytes);
         let checking = worker.run_in_background(asked, move |_| request.positions());
         let groups = checking.await.map_err(|why| refusal(&self.router, why))?.map_err(invalid)?;
         Watch::new(self.router.clone(), tenant, groups).map_err(ended)

@@ -75,7 +75,7 @@ struct Conversation<'a> {
 
 /// Serves a connection whose preface has been read, until it ends or has to make room.
 pub async fn attend(accepted: Accepted, preface: Preface, tls: Option<TlsAcceptor>, services: Rc<Services>) {
-    let Accepted { socket, head_start, mut registration, .. } = accepted;
+    let Accepted { socket, mut registration, .. } = accepted;
     let Ok(socket) = TcpStream::from_std(socket) else { return };
     // Deadlines come as times of this node's clock, so it does not matter how long a request has waited.
     let dispatcher = Dispatcher::new(services, registration.connection.clone(), Arrivals::default());
@@ -87,7 +87,7 @@ pub async fn attend(accepted: Accepted, preface: Preface, tls: Option<TlsAccepto
     tokio::select! {
         biased;
         () = registration.closed() => {}
-        ended = turns::run(&dispatcher, head_start, (), conversation) => {
+        ended = turns::run(&dispatcher, (), conversation) => {
             tracing::debug!(?ended, "a gateway's connection has ended");
         }
     }
@@ -474,7 +474,7 @@ impl<'a> Conversation<'a> {
             is_overloaded: worker.admission().is_overloaded(),
             lag: worker.lag(),
             are_links_full: worker.admission().are_links_full(),
-            has_backlog: worker.admission().do_retries_wait(),
+            has_backlog: worker.admission().are_commits_late(),
         }
     }
 

@@ -110,7 +110,7 @@ impl Backend for Services {
 
     /// Without a majority it is read at once, since it may be a snapshot read, which needs none.
     async fn admit_upload(&self, tenant: Tenant, bytes: usize) -> Result<(), Status> {
-        let request = quorate_admission::Request::new(Class::Upload, tenant).costing(bytes as u64);
+        let request = quorate_admission::Request::new(Class::Upload, tenant).passing().costing(bytes as u64);
         self.datastore.router().admit_unless_cut_off(request).await.map(drop).map_err(failed_harmlessly)
     }
 
@@ -122,7 +122,7 @@ impl Backend for Services {
     ) -> Result<T, Status> {
         let router = self.datastore.router();
         let Some(payer) = payer else { return Ok(router.worker().continue_in_background(work).await) };
-        let request = quorate_admission::Request::new(Class::Prepare, payer).holding(bytes);
+        let request = quorate_admission::Request::new(Class::Background, payer).holding(bytes);
         let done = router.worker().run_in_background(request, |_| work()).await;
         done.map_err(|why| failed_harmlessly(router.refusal(why)))
     }

@@ -7,7 +7,7 @@ mod send;
 mod tests;
 mod unread;
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -262,12 +262,7 @@ impl Calls {
             replies.borrow_mut().extend(order.naming.map(|naming| (naming.places, reply)));
             Ok(())
         };
-        let begun = Cell::new(0);
-        let pay = async || match relay::groups_to_pay_for(begun.replace(begun.get() + 1), count) {
-            Some(groups) => Box::pin(call.pay_for(groups)).await,
-            None => Ok(()),
-        };
-        let result = relay::commit_parts(parts, || PARTS_AT_ONCE, pay, commit).await;
+        let result = relay::commit_parts(parts, || PARTS_AT_ONCE, commit).await;
         if result.as_ref().is_err_and(|failure| failure.effect() == Effect::None) {
             followed.inspect(|delivery| delivery.waive_receipt());
         }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use prost::Message as _;
 use quorate_call::relay::HighestVersion;
-use quorate_call::{Library, Message, Method, Order, failed_harmlessly, wire};
+use quorate_call::{Message, Method, Order, failed_harmlessly, wire};
 use quorate_entity::{pb, tenant_of};
 use quorate_port::{Caller, Delivery};
 use quorate_route::Error;
@@ -23,7 +23,6 @@ const MAX_HEDGED_BYTES: usize = 64 << 10;
 const DEADLINE_SLACK: Duration = Duration::from_millis(300);
 /// A client is told this long before its deadline that it has passed, so that it still hears what the call has done.
 const TIME_TO_ANSWER: Duration = Duration::from_millis(5);
-const PAY_AGAIN_AFTER: Duration = Duration::from_millis(200);
 /// A node takes large requests in at a limited rate. One that waited there would use up its life, and end in doubt. So each
 /// project has only so many bytes of large commits on their way, and the others wait here.
 const UPLOAD_BYTES: usize = 12 << 20;
@@ -110,22 +109,6 @@ impl<N: Nodes> Call<'_, N> {
         let request = pb::LookupRequest { project_id, database_id, ..Default::default() }.encode_to_vec();
         let order = Order::plain(Method::Lookup, self.caller.library, request.into());
         self.send(To::Group(None), &order, end).await.1.map(drop)
-    }
-
-    /// Waits for the project's share of a node, for so many groups. No node sees more of a wide commit than single parts.
-    pub async fn pay_for(&self, groups: usize) -> Result<(), Status> {
-        let ([project_id, database_id], mode) =
-            (self.database.map(String::from), pb::commit_request::Mode::NonTransactional.into());
-        let request = pb::CommitRequest { project_id, database_id, mode, ..Default::default() };
-        let mut order = Order::plain(Method::Commit, Library::None, request.encode_to_vec().into());
-        order.needs.groups_to_pay_for = groups;
-        loop {
-            let (heard, paid) = self.send(To::Group(None), &order, self.end).await;
-            if heard.fate != Fate::Deferred || self.nodes.now() + PAY_AGAIN_AFTER >= self.end {
-                return paid.map(drop);
-            }
-            self.nodes.sleep(PAY_AGAIN_AFTER).await;
-        }
     }
 
     fn release(&self, handle: Handle, home: Home) {

@@ -4,11 +4,9 @@ mod silent;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::pin::pin;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use futures_util::FutureExt;
 use quorate_admission::{Class, Priority, Request};
 use quorate_entity::{OutboxPage, Outcome, Read, Reply};
 use quorate_protocol::{GroupId, Tenant, Txn};
@@ -115,20 +113,15 @@ impl Round<'_> {
         }
     }
 
-    /// A page without the silent receivers' parcels, and about how many bytes the others' letters have.
-    async fn pack(
-        &self,
-        sender: GroupId,
-        first: GroupId,
-        version: u64,
-    ) -> Result<(OutboxPage, usize), Error> {
+    /// A page without the silent receivers' parcels.
+    async fn pack(&self, sender: GroupId, first: GroupId, version: u64) -> Result<OutboxPage, Error> {
         let reply = self.read(sender, first, version).await?;
         let (now, bytes, router) = (self.stamp().await?, reply.body.len(), self.router);
         let format = router.format_of_writes();
         let pack = move || OutboxPage::pack(sender, &reply, now, format);
         let page = if bytes > MAX_INLINE_BYTES {
             let request =
-                Request::new(Class::Prepare, Tenant::default()).holding(bytes).with(Priority::Prepaid);
+                Request::new(Class::Background, Tenant::default()).holding(bytes).with(Priority::Prepaid);
             router
                 .worker()
                 .run_in_background(request.by(soon()), move |_| pack())
@@ -138,11 +131,8 @@ impl Round<'_> {
             pack()
         };
         let mut page = page.map_err(|why| Error::Unavailable { why: why.to_string(), sent: false })?;
-        let packed = |page: &OutboxPage| page.parcels.iter().map(|it| it.txn.body.len()).sum::<usize>();
-        let whole = packed(&page).max(1);
         page.parcels.retain(|it| !router.couriers.silent.has(it.receiver));
-        let bytes = bytes * packed(&page) / whole;
-        Ok((page, bytes))
+        Ok(page)
     }
 }
 
@@ -165,18 +155,6 @@ impl Courier for Round<'_> {
     }
 
     async fn collect(&self, sender: GroupId, first: GroupId, version: u64) -> Result<OutboxPage, Error> {
-        let (page, bytes) = self.pack(sender, first, version).await?;
-        let Some(parcel) = page.parcels.first() else { return Ok(page) };
-        // The project is charged as for a commit of the same mutations.
-        let paying =
-            self.router.worker().pay_for_commit(parcel.txn.tenant, None, (bytes, page.parcels.len()), soon());
-        let mut paying = pin!(paying.map(|paid| paid.map_err(|why| self.router.refusal(why))));
-        if let Some(paid) = paying.as_mut().now_or_never() {
-            return paid.map(|()| page);
-        }
-        // Other projects need the memory meanwhile, and a parcel must get its slot within seconds of its stamp.
-        drop((page, self.held.take()));
-        paying.await?;
-        Ok(self.pack(sender, first, version).await?.0)
+        self.pack(sender, first, version).await
     }
 }

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::future::LocalBoxFuture;
-use quorate_admission::{Class, Rejected, Request};
+use quorate_admission::{Class, Priority, Rejected, Request};
 use quorate_cluster::Directory;
 use quorate_entity::Format;
 use quorate_entity::Outcome;
@@ -133,8 +133,9 @@ impl Router {
         let (tenant, bytes) = (request.txn.tenant, request.txn.body.len());
         let (is_large, mut _permit) = (bytes > self.worker().options().protocol.large_entry, None);
         if is_large {
-            let permit = self
-                .admit_unless_cut_off(Request::new(Class::LargeRoute, tenant).holding(bytes).by(deadline));
+            // It was paced as it came in, and waits only for room.
+            let request = Request::new(Class::Upload, tenant).holding(bytes).with(Priority::Prepaid);
+            let permit = self.admit_unless_cut_off(request.by(deadline));
             _permit = Some(
                 Box::pin(permit).await?.ok_or(Error::Unavailable { why: NO_MAJORITY.into(), sent: false })?,
             );

@@ -143,7 +143,6 @@ impl Router {
         if is_overflow && admission.is_overloaded() {
             return Err(count_refusal(Rejected::new(Class::Forwarded, Limit::Turn)));
         }
-        admission.note_project(request.tenant);
         admission.admit(request).await
     }
 }

@@ -397,43 +397,6 @@ async fn only_the_same_mutations_are_a_copy_of_a_commit_however_they_are_encoded
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_commit_that_may_have_reached_its_home_is_not_refused_as_a_new_call() {
-    let running = Running::start(|options| options.partitions = Some(1)).await;
-    let (home, other) = (Client::plain(&running.nodes[0]), Client::plain(&running.nodes[3]));
-    let (transaction, mutations) = (&home.begin().await.unwrap(), deletes("mailbox", 6000));
-    let (a, b) = (running.nodes[0].region, running.nodes[3].region);
-    running.demo.inject(Fault::Cut { a, b, one_way: true }).await.unwrap();
-
-    // A project has only a share of a node that another project uses, so its large commits fill their queue there.
-    let neighbour =
-        Client::to(&format!("http://{}", running.nodes[3].endpoint).parse().unwrap(), "other", None);
-    neighbour.get(None, "anything").await.unwrap();
-    let (mut flood, (filled, mut is_full)) = (JoinSet::new(), tokio::sync::watch::channel(false));
-    flood.spawn(async move {
-        loop {
-            _ = neighbour.get(None, "anything").await;
-            sleep(Duration::from_millis(200)).await;
-        }
-    });
-    for _ in 0..120 {
-        let (other, filled, batch) = (other.clone(), filled.clone(), deletes("archive", 3000));
-        flood.spawn(async move {
-            loop {
-                if other.commit(None, &batch).await.is_err_and(|it| it.message().contains("bulk_write")) {
-                    filled.send_replace(true);
-                    sleep(Duration::from_millis(500)).await;
-                }
-            }
-        });
-    }
-    timeout(Duration::from_secs(120), is_full.wait_for(|&is_full| is_full)).await.unwrap().unwrap();
-
-    if let Err(refusal) = other.commit(Some(transaction), &mutations).await {
-        assert!(!(refusal.message().contains("bulk_write") && says_nothing_happened(&refusal)), "{refusal}");
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn cancelled_calls_waste_no_blocks_of_ids() {
     let running = Running::start(|options| options.partitions = Some(1)).await;
     let [before, hasty, after] = [0, 1, 2].map(|node| Client::plain(&running.nodes[node]));

@@ -131,7 +131,7 @@ impl Load {
 /// The other limits of commits would show memory that has leaked, or a group that is stuck.
 fn is_shed(refusal: &Status) -> bool {
     let says = |words| refusal.message().contains(words);
-    let is_busy = says("(limit: commit/quota)") || says("(limit: commit/queue)");
+    let is_busy = says("(limit: commit/turn)") || says("(limit: commit/queue)");
     refusal.code() == Code::Unavailable && is_busy && says("This call did nothing")
 }
 

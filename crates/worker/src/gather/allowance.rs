@@ -1,4 +1,4 @@
-//! How much a search may take before it is begun again as a long read.
+//! How much a search may take before it counts as a long read.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};

@@ -15,6 +15,7 @@ mod roster;
 mod search;
 mod sessions;
 
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -265,7 +266,8 @@ impl Worker {
         run(search).await
     }
 
-    /// Does a project's `work` in the background: as a medium read, and if that is too short, again as a long one. The work is
+    /// Does a project's `work` in the background: as a medium read, which goes on as a long one if it must. If no thread for
+    /// that is free, it waits for one and begins again. The work is
     /// given a function that says when it is to end as [`Ending::Abandoned`].
     async fn read_in_background<T: Send + 'static>(
         &self,
@@ -274,12 +276,22 @@ impl Worker {
         work: impl Fn(&dyn Fn() -> bool) -> Result<T, Ending> + Send + Sync + 'static,
     ) -> Result<Result<T, Ending>, AttemptError> {
         let work = Arc::new(work);
-        for class in [Class::MediumRead, Class::LongRead] {
+        for class in [Class::Background, Class::LongRead] {
             // These may wait for a minute, so they queue apart from the project's reads of one group, which have seconds.
             let (asked, work) = (Request::new(class, tenant).with(Priority::Bulk).by(deadline), work.clone());
-            let working = self.run_in_background(asked, move |is_abandoned| {
-                let medium = (class == Class::MediumRead).then(|| Allowance::begin(Instant::now()));
-                let is_over = |now| medium.as_ref().map_or(now >= deadline, |it| it.is_used_up(now));
+            let (admission, as_long) =
+                (self.admission().clone(), Request { class: Class::LongRead, ..asked });
+            let working = self.run_with_permit(asked, move |is_abandoned, permit| {
+                let medium =
+                    RefCell::new((class == Class::Background).then(|| Allowance::begin(Instant::now())));
+                let has_lost_its_thread = Cell::new(false);
+                let is_over = |now| {
+                    if medium.borrow_mut().take_if(|it| it.is_used_up(now)).is_some() {
+                        has_lost_its_thread
+                            .set(admission.try_admit(as_long).map(|it| permit.replace(it)).is_none());
+                    }
+                    has_lost_its_thread.get() || (now >= deadline && medium.borrow().is_none())
+                };
                 work(&|| is_abandoned() || is_over(Instant::now()))
             });
             match working.await? {

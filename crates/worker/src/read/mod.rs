@@ -47,7 +47,8 @@ impl Worker {
         }
         let request = request.clone();
         let read = move |worker: Rc<Worker>| async move {
-            let handoff = Request::new(Class::Handoff, request.read.tenant()).costing(1).by(deadline);
+            let handoff =
+                Request::new(Class::Forwarded, request.read.tenant()).passing().costing(1).by(deadline);
             drop(worker.admission().admit(handoff).await?);
             worker.read_checked(&request, deadline).await
         };
@@ -107,7 +108,11 @@ impl Worker {
     }
 
     /// Admits a read, and plans it.
-    async fn begin_read<'a>(&'a self, request: &'a ReadRequest) -> Result<Reading<'a>, AttemptError> {
+    async fn begin_read<'a>(
+        &'a self,
+        request: &'a ReadRequest,
+        deadline: Instant,
+    ) -> Result<Reading<'a>, AttemptError> {
         let (&ReadRequest { group, ref read, .. }, driver) =
             (request, self.driver(self.options().partition_of(request.group)));
         self.check_in_service()?;
@@ -117,9 +122,7 @@ impl Worker {
             self.check_majority(group)?;
         }
         if plan.freshness == Some(Freshness::ForUpdate) {
-            // A refused commit wastes its transaction, so the transaction waits for its commit's admission here.
-            let commit = Request::new(Class::Commit, read.tenant()).costing(crate::commit::FIXED_COST);
-            self.admission().admit(commit).await?;
+            self.prepay_commits(read.tenant(), 1, deadline).await?;
         }
         Ok(Reading { worker: self, driver, group, read, plan })
     }
@@ -131,14 +134,11 @@ impl Worker {
     ) -> Result<ReadResult, AttemptError> {
         let tenant = request.read.tenant();
         self.meters.borrow_mut().reads += 1;
-        if self.admission().debt(Class::HeavyRead, tenant).is_some() {
-            self.admission().admit(Request::new(Class::HeavyRead, tenant).by(deadline)).await?;
-        }
         if let SnapshotUse::Reuse(id) = request.snapshot {
             // Every waiting read would otherwise have room for this, and outgrow its charge (bug 1084).
             return Box::pin(self.read_kept(request, id, deadline)).await;
         }
-        let reading = self.begin_read(request).await?;
+        let reading = self.begin_read(request, deadline).await?;
         let Waited { copy, mut closed, place } = reading.wait(request, deadline).await?;
         if let Some((mut reply, head)) = reading.kept_reply() {
             if reply.body.len() > LARGE_REPLY {
@@ -224,7 +224,7 @@ impl Worker {
             Some(view) => view,
             None => {
                 let (store, asked) =
-                    (self.shared.store.clone(), Request::new(Class::MediumRead, request.read.tenant()));
+                    (self.shared.store.clone(), Request::new(Class::Background, request.read.tenant()));
                 let making = self
                     .run_in_background(asked.by(deadline), move |_| store.last_confirmed(&newest, slots[1]));
                 let view =

@@ -23,7 +23,7 @@ impl Worker {
         if let Some(intent) = self.present_intent(group).await?.filter(holds_up) {
             self.await_release(group, intent.holder, Heed::Wait).await?;
         }
-        let asked = Request::new(Class::MediumRead, request.read.tenant()).by(deadline);
+        let asked = Request::new(Class::Background, request.read.tenant()).by(deadline);
         let making = self.run_in_background(asked, move |is_abandoned| {
             let present = store.view(group, Reach::Disk)?;
             let past = store.view_at(&present, time, &|| is_abandoned() || Instant::now() >= deadline)?;

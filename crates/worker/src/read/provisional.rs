@@ -7,7 +7,6 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use quorate_admission::{Class, Request};
 use quorate_entity::{Meter, Overlay, Reply, Window, apply, read_metered};
 use quorate_protocol::{Answer, Effort, Footprint, Freshness, ReadStamp};
 use quorate_storage::{Reach, View};
@@ -35,9 +34,7 @@ impl Worker {
             self.snapshots.borrow_mut().view(id.number, group).ok_or(AttemptError::SnapshotLost)?;
             SnapshotUse::None
         } else {
-            self.admission()
-                .admit(Request::new(Class::Commit, tenant).costing(crate::commit::FIXED_COST))
-                .await?;
+            self.prepay_commits(tenant, 1, deadline).await?;
             request.snapshot
         };
         if request.read.is_lookup() {

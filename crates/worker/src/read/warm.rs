@@ -3,7 +3,6 @@
 //! Nearly all reads are such. Any other gets no answer here, and then takes the way of `read`, where it can wait.
 //! `journal/speed/a-warm-read-is-a-plain-function.md` has the trials.
 
-use quorate_admission::Class;
 use quorate_entity::{Meter, Read, Reply, read_metered};
 use quorate_protocol::{GroupId, Head, ReadStamp};
 
@@ -19,9 +18,7 @@ impl Worker {
     /// it does not count a read twice which turns out to be cold.
     pub fn read_warm(&self, group: GroupId, read: &Read, stamp: ReadStamp) -> Option<Reply> {
         let (driver, plan) = (self.driver(self.options().partition_of(group)), ReadPlan::CURRENT);
-        let is_free = driver.is_here()
-            && self.check_in_service().is_ok()
-            && self.admission().debt(Class::HeavyRead, read.tenant()).is_none();
+        let is_free = driver.is_here() && self.check_in_service().is_ok();
         let slot = is_free.then(|| driver.settled_slot(group))??;
         let reading = Reading { worker: self, driver, group, read, plan };
         let may_serve =

@@ -188,7 +188,7 @@ impl Worker {
         spawn_local(self.clone().keep_feed(feed.clone(), groups.clone(), share));
         let lagging = try_join_all(entering).await?.into_iter().flatten().collect();
 
-        let class = if groups.len() > FEW_GROUPS { Class::LongRead } else { Class::MediumRead };
+        let class = if groups.len() > FEW_GROUPS { Class::LongRead } else { Class::Background };
         let store = self.shared.store.clone();
         let looking = self.run_in_background(Request::new(class, tenant), move |_| {
             sight_on_disk(&store, &groups, &lagging)

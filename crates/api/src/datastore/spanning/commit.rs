@@ -10,7 +10,7 @@ use quorate_call::order::misfit;
 use quorate_entity::{Check, Commit, Committed, Heed, Holder, Outcome, Read};
 use quorate_node::{Error, Router};
 use quorate_protocol::{GroupId, Txn, TxnId};
-use quorate_route::{FREE_GROUPS, WRITE_LIFE};
+use quorate_route::WRITE_LIFE;
 use quorate_txn::spanning::{self, Checked, Claim, Committer, Failure, Logs, Plan, States};
 use quorate_txn::{Fate, Reads, Step};
 use quorate_worker::{CommitRequest, Consistency, Debt, ReadRequest, SnapshotUse, uptime};
@@ -161,7 +161,7 @@ impl Call<'_> {
             return errors::verdict(abort).map(drop);
         }
         // The refusal of one step would waste all the others.
-        let admitted = worker.prepay_commits(self.tenant, FREE_GROUPS.min(plan.others().len() + 1)).await;
+        let admitted = worker.prepay_commits(self.tenant, plan.others().len() + 1, self.deadline).await;
         admitted.map_err(|why| self.refusal(why))
     }
 }
