@@ -221,7 +221,7 @@ impl Class {
 
         match self {
             Class::Connection | Class::HeavyConnection => connection(2000, 0.25),
-            Class::Stranger => connection(250, 0.5),
+            Class::Stranger => connection(250, 0.3),
             // A waiting call costs a few KB and no time. The memory of its connection limits its bytes.
             Class::Call => Rules { max_waiting: requests(settings.max_requests.saturating_mul(24)), ..call },
             Class::Forwarded => {

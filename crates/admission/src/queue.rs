@@ -52,15 +52,16 @@ struct Flow<W> {
     /// What it has been charged, on the scale of [`Queue::served`].
     used: u64,
     began: Instant,
-    /// The seconds by which its refusals have shortened the wait that it allows.
+    /// The seconds by which its refusals have shortened the wait that it allows. They come back in periods without a refusal.
     shortened_by: f64,
+    has_refused: bool,
 }
 
 pub struct Queue<W> {
     /// Of those that have used the same, the first goes next.
     flows: Vec<Flow<W>>,
     amount: Amount,
-    /// What the flow that was served last had used. A flow that has been idle begins here, so it cannot save up.
+    /// The least that any waiting flow had used when one was last served. A flow that has been idle begins here, so it cannot save up.
     served: u64,
     /// The most requests that have started in a second lately. An error on the high side only makes a refusal late, and one on
     /// the low side would fail a call that could have been served.
@@ -96,11 +97,24 @@ impl<W> Queue<W> {
 
     fn flow_of(&mut self, now: Instant, request: &Request) -> &mut Flow<W> {
         let place = self.find(request).unwrap_or_else(|| {
-            let (key, (waiters, amount, shortened_by)) = (self.key_of(request), Default::default());
-            self.flows.push(Flow { key, waiters, amount, used: self.served, began: now, shortened_by });
+            let (key, (waiters, amount, shortened_by, has_refused)) =
+                (self.key_of(request), Default::default());
+            self.flows.push(Flow {
+                key,
+                waiters,
+                amount,
+                used: self.served,
+                began: now,
+                shortened_by,
+                has_refused,
+            });
             self.flows.len() - 1
         });
-        &mut self.flows[place]
+        let flow = &mut self.flows[place];
+        if flow.waiters.is_empty() {
+            flow.used = flow.used.max(self.served);
+        }
+        flow
     }
 
     /// Whether a new request would have to queue behind an earlier one of its own flow.
@@ -124,19 +138,18 @@ impl<W> Queue<W> {
         self.period.1 += usize::from(request.priority != Priority::Prepaid);
     }
 
-    /// Takes note of a refusal. Its caller will probably come back, so it counts as if it were still ahead of the others.
+    /// Takes note of a refusal. It counts as half a request ahead of the others, and so causes one more refusal at most.
     pub fn note_refusal(&mut self, request: &Request) {
         if let Some(flow) = self.find(request).map(|place| &mut self.flows[place]) {
-            flow.shortened_by = (flow.shortened_by + 1.0 / self.pace.max(1.0)).min(MEMORY);
+            flow.shortened_by = (flow.shortened_by + 0.5 / self.pace.max(1.0)).min(MEMORY);
+            flow.has_refused = true;
         }
     }
 
     /// Charges the request's cost to its flow.
     pub fn charge(&mut self, now: Instant, request: &Request) {
         if self.len() > 0 {
-            let served = self.served;
-            let flow = self.flow_of(now, request);
-            flow.used = flow.used.max(served) + request.cost.max(1);
+            self.flow_of(now, request).used += request.cost.max(1);
         }
     }
 
@@ -151,7 +164,7 @@ impl<W> Queue<W> {
     pub fn pop(&mut self, may_go: impl Fn(&Waiter<W>) -> bool) -> Option<Waiter<W>> {
         let ready = self.flows.iter().enumerate().filter(|(_, it)| it.waiters.front().is_some_and(&may_go));
         let (place, _) = ready.min_by_key(|(_, flow)| flow.used)?;
-        self.served = self.served.max(self.flows[place].used);
+        self.served = self.flows.iter().filter(|it| !it.waiters.is_empty()).map(|it| it.used).min()?;
         let waiter = self.flows[place].waiters.pop_front()?;
         Some(self.removed(place, waiter))
     }
@@ -195,7 +208,11 @@ impl<W> Queue<W> {
             // While nobody waits, what starts is only what has come.
             let kept = if is_waited_for { (-seconds / MEMORY).exp() } else { 1.0 };
             self.pace = (self.pace * kept).max(started as f64 / seconds);
-            self.flows.iter_mut().for_each(|it| it.shortened_by = (it.shortened_by - seconds / 2.0).max(0.0));
+            for flow in &mut self.flows {
+                if !std::mem::take(&mut flow.has_refused) {
+                    flow.shortened_by = (flow.shortened_by - seconds / 2.0).max(0.0);
+                }
+            }
         }
         let served = self.served;
         self.flows.retain(|it| {

@@ -188,12 +188,11 @@ fn known_issue_2552_machines_that_are_all_stopped_in_fits_hold_no_commits_back()
     assert_eq!(tally.held, 0, "known issue 2552: commits wait for a delay that they do not cause");
 }
 
-/// Pings wait for 40 to 60 ms at each of their ends, and no worker is busy enough to count as saturated.
+/// Bug 3114. Pings wait for 40 to 60 ms at each of their ends, and no worker is busy enough to count as saturated.
 #[test]
-#[should_panic(expected = "known issue 3114:")]
-fn known_issue_3114_no_commit_is_refused_for_links_that_have_room() {
+fn no_commit_is_refused_for_links_that_have_room() {
     let tally = Wan::new().run(10_000, 100.0, |_, time| (time / 4).min(80 + time / 50 * 17 % 41));
-    assert_eq!(tally.refused, 0, "known issue 3114: starved cores are taken for full links");
+    assert_eq!(tally.refused, 0, "starved cores are taken for full links");
 }
 
 /// The link has room for all commits, and the queue is that of what the region fetches.
@@ -210,7 +209,7 @@ fn known_issue_3069_a_returning_region_refuses_no_commit_for_the_queue_of_its_fe
 fn a_window_lets_only_as_many_transactions_begin_as_can_commit() {
     let mut wan = Wan::new();
     wan.run(5000, 0.5, |_, _| 0);
-    let (controller, now) = (&mut wan.regions[0], wan.now + Duration::from_secs(1));
+    let (controller, now) = (&mut wan.regions[0], wan.now + Duration::from_secs(5));
     controller.tick(now);
     let under_way = wan.queued.into_iter().chain(wan.passed.into_iter().map(|(_, region, it)| (region, it)));
     under_way.filter(|&(region, _)| region == 0).for_each(|(_, grant)| controller.release(now, grant));
