@@ -137,11 +137,6 @@ impl Call<'_> {
         Ok(splice(&body, None))
     }
 
-    /// Whether the step of a commit, if it has one, puts the mutations in a log.
-    pub(super) fn errand_sends_mutations(&self) -> Option<bool> {
-        self.caller.errand().map(|errand| !matches!(errand.step, Step::Settle(_)))
-    }
-
     /// Takes the step of a commit whose mutations have `written` this group, and hold about `size` bytes.
     pub(super) async fn commit_on_errand(
         &self,
