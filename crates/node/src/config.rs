@@ -94,6 +94,9 @@ pub struct Config {
     /// The period in which the scrubber reads the whole store once. Zero turns it off.
     #[serde(default = "number::<604_800>")]
     pub scrub_every_s: usize,
+    /// The time within which deleted and overwritten data leaves the store's files, once no read can ask for it any more.
+    #[serde(default = "a_week")]
+    pub erase_within_s: NonZeroUsize,
     /// For how long earlier states are kept for reads with a `read_time`, up to an hour. Zero turns that off.
     #[serde(default = "number::<3600>")]
     pub history_s: usize,
@@ -208,6 +211,10 @@ pub struct ConfigError {
 
 fn number<const N: usize>() -> usize {
     N
+}
+
+fn a_week() -> NonZeroUsize {
+    NonZeroUsize::new(604_800).expect("it is not zero")
 }
 
 fn default_shards() -> u16 {

@@ -57,6 +57,7 @@ impl Node {
         membership::heed_departure(&store, &config, &mut saved)?;
         let origin = Origin::load(&store, &config)?;
         store.scrub_every(std::time::Duration::from_secs(config.scrub_every_s as u64));
+        store.erase_within(Duration::from_secs(config.erase_within_s.get() as u64));
 
         let (ticket, arrival) = (membership::draw_ticket(&store)?, Home::new_arrival(&config));
         let map = match membership::load_map(&store, config.cluster.shards)? {

@@ -33,6 +33,8 @@ use crate::{Options, Result};
 
 /// Work in the background that has logged this much without a sync writes it out before it goes on.
 const MAX_WAITING_BYTES: u64 = 2 << 20;
+/// See [`Store::erase_within`](crate::Store::erase_within).
+const ERASE_WITHIN: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 
 /// One partition's share of the store. It has cache lines of its own, because each belongs to another worker.
 #[repr(align(128))]
@@ -73,6 +75,8 @@ pub struct Parts {
     pub backup_needs_log_from: Mutex<Option<u64>>,
     /// The age up to which the log is kept for the checks of open transactions, in seconds.
     pub retraced_log_age_s: AtomicU64,
+    /// The time within which deleted data must leave the files.
+    pub erase_within: Mutex<Duration>,
     pub moments: Mutex<Moments>,
     pub bases: Mutex<crate::bases::Bases>,
     pub exports: Exports,
@@ -112,6 +116,7 @@ impl Parts {
             mended: Mutex::default(),
             backup_needs_log_from: Mutex::default(),
             retraced_log_age_s: AtomicU64::default(),
+            erase_within: Mutex::new(ERASE_WITHIN),
             bases: Mutex::default(),
             moments: Mutex::new(Moments::new(Duration::ZERO)),
             exports: Exports::default(),

@@ -264,6 +264,13 @@ impl Store {
         scrubber::set_period(&self.parts, period);
     }
 
+    /// Has deleted and overwritten data leave the files within `period` of the moment when no view shows it any more. Until
+    /// this is called, that is a week.
+    pub fn erase_within(&self, period: Duration) {
+        *self.parts.erase_within.lock() = period;
+        self.parts.maintenance.ring();
+    }
+
     /// What it knows about its bad blocks.
     pub fn damage(&self) -> DamageReport {
         scrubber::report(&self.parts)
