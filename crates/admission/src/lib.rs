@@ -34,6 +34,7 @@
 mod adaptive;
 mod budget;
 mod class;
+mod condition;
 mod controller;
 mod gate;
 mod limit;
@@ -45,6 +46,7 @@ mod rate;
 mod request;
 
 pub use class::{Class, Rules, Scope, Settings, TASK_BYTES};
+pub use condition::{Condition, Span, Stamina};
 pub use controller::{Backlog, CatchUpWindows, Controller, WORK_PER_CALL};
 pub use limit::Limit;
 pub use load::{Load, StandingDelay};

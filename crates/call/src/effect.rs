@@ -5,6 +5,7 @@
 
 use tonic::{Code, Status};
 
+use super::cause::{cause_in, caused};
 use super::library::Library;
 
 /// The advice for a commit whose outcome is not known.
@@ -14,7 +15,7 @@ pub const MAY_STILL_COMMIT: &str =
 /// The advice for a commit without a transaction id whose outcome is not known.
 const MAY_APPLY_TWICE: &str = "The write may still commit, and if you send it again it may apply twice.";
 
-/// How a message goes on after its cause, in lower case. Nodes of every release send their errors to gateways as text.
+/// How a message goes on after its cause, in lower case. That is how to find a cause that has only its words.
 const ACCOUNTS: [&str; 5] = [
     "nothing was written",
     "nothing was done",
@@ -92,20 +93,36 @@ impl Failure {
             _ if self.here == Effect::Possible => library.code_for_doubt(),
             lasting => lasting,
         };
-        Status::new(code, format!("{preamble}{}. {account}", cause_of(&self.cause)))
+        caused(
+            code,
+            format!("{preamble}{}. {account}", cause_of(&self.cause)),
+            cause_in(&self.cause).cloned(),
+        )
     }
 }
 
 /// Why a step has failed, without what it says of its own effect, and without its advice.
-pub fn cause_of(failure: &Status) -> &str {
+pub fn cause_of(failure: &Status) -> String {
+    if let Some(cause) = cause_in(failure) {
+        return cause.to_string();
+    }
     let (message, lower) = (failure.message(), failure.message().to_ascii_lowercase());
     let end = ACCOUNTS.iter().filter_map(|words| lower.find(words)).min().unwrap_or(message.len());
-    message[..end].trim_end_matches(" and ").trim_end_matches(" so ").trim_end_matches([' ', '.', ',', ';'])
+    message[..end]
+        .trim_end_matches(" and ")
+        .trim_end_matches(" so ")
+        .trim_end_matches([' ', '.', ',', ';'])
+        .into()
 }
 
 /// The error of a transaction's commit that is in doubt, after this `last` failure of one of its steps.
 pub fn left_in_doubt(last: Option<Status>) -> Status {
-    Status::unavailable(format!("{}. {MAY_STILL_COMMIT}", cause_of(&last.unwrap_or_else(no_answer))))
+    advised(&last.unwrap_or_else(no_answer), MAY_STILL_COMMIT)
+}
+
+/// The cause of a passing failure, with other advice.
+fn advised(failure: &Status, advice: &str) -> Status {
+    caused(Code::Unavailable, format!("{}. {advice}", cause_of(failure)), cause_in(failure).cloned())
 }
 
 /// The cause of a doubt that no step's error explains.
@@ -119,10 +136,10 @@ pub fn unexamined(refusal: Status) -> Status {
     if refusal.code() != Code::Unavailable {
         return refusal;
     }
-    Status::unavailable(format!(
-        "{}. This attempt was not sent on, but if the client library has made an earlier one, that may have been written.",
-        cause_of(&refusal)
-    ))
+    advised(
+        &refusal,
+        "This attempt was not sent on, but if the client library has made an earlier one, that may have been written.",
+    )
 }
 
 #[cfg(test)]

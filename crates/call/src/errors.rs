@@ -10,6 +10,7 @@ use quorate_route::Error;
 use quorate_txn::BadHandle;
 use tonic::{Code, Status};
 
+use super::cause::caused;
 pub use super::effect::MAY_STILL_COMMIT;
 use super::effect::left_in_doubt;
 use super::library::Library;
@@ -158,7 +159,7 @@ pub fn failed(error: Error, advice: &str) -> Status {
         Error::Overloaded { .. } | Error::Unavailable { .. } | Error::Locked(_) => Code::Unavailable,
         Error::Deadline { .. } => Code::DeadlineExceeded,
     };
-    Status::new(code, format!("{error}. {advice}"))
+    caused(code, format!("{error}. {advice}"), Some(error))
 }
 
 /// The error of a call that has had no effect.

@@ -5,6 +5,7 @@
 //! Google's clients behave, and [`errors`] and [`effect`] say what a failure has done. [`order`] and [`wire`] are
 //! what gateways and nodes send each other, and [`relay`] is a gateway's view of it all.
 
+pub mod cause;
 pub mod effect;
 pub mod envelope;
 pub mod errors;

@@ -3,10 +3,12 @@
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quorate_protocol::GroupId;
+use quorate_route::Error;
 use quorate_txn::{Fate, Report, Step, Terms, Ticket};
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
 
+use crate::cause::{cause_in, caused};
 use crate::library::Library;
 use crate::message::Message;
 use crate::request::Method;
@@ -104,6 +106,9 @@ pub struct Answer {
     /// The version of a commit, unless that lies in the future. Version 13 does not say.
     #[serde(deserialize_with = "crate::wire::unless_absent")]
     pub version: Option<u64>,
+    /// The refusal that the `result` has put into words, if admission control gave it. Version 13 does not say.
+    #[serde(deserialize_with = "crate::wire::unless_absent")]
+    pub refusal: Option<Box<Error>>,
 }
 
 impl Answer {
@@ -114,7 +119,16 @@ impl Answer {
             report: Report::default(),
             source: None,
             version: None,
+            refusal: cause_in(&status)
+                .filter(|it| matches!(it, Error::Overloaded { .. }))
+                .cloned()
+                .map(Box::new),
         }
+    }
+
+    /// The reply, or the failure as its node had it.
+    pub fn into_result(self) -> Result<Message, Status> {
+        self.result.map_err(|(code, why)| caused(code.into(), why, self.refusal.map(|it| *it)))
     }
 
     /// Whether it is a failure that another node, or a later try, may not meet.

@@ -64,6 +64,7 @@ pub fn respond(connection: &mut Connection, stream: StreamId, answer: Result<Byt
 /// The fields that tell of an error, in HPACK.
 pub fn fields_of(status: Status) -> Vec<u8> {
     let (mut encoded, mut fields) = (Vec::new(), http::HeaderMap::new());
+    fields.extend(quorate_call::cause::limit_header(&status));
     shortened(status).add_header(&mut fields).expect("it escapes its message");
     fields.iter().for_each(|(name, value)| put_field(&mut encoded, name.as_str(), value.as_bytes()));
     encoded

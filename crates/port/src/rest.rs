@@ -122,6 +122,7 @@ pub fn without_byte_order_mark(json: &[u8]) -> &[u8] {
 /// A request of no known `encoding` is answered in JSON, which a person can read.
 pub fn respond(encoding: Option<Encoding>, answer: Result<Bytes, Status>) -> Response<Body> {
     let is_json = encoding != Some(Encoding::Protobuf);
+    let limit = answer.as_ref().err().and_then(quorate_call::cause::limit_header);
     let (code, body) = match answer {
         Ok(framed) => (StatusCode::OK, framed.slice(quorate_call::message::HEADER..)),
         Err(status) if is_json => (http_status(status.code()), error_in_json(&status).into()),
@@ -132,6 +133,7 @@ pub fn respond(encoding: Option<Encoding>, answer: Result<Bytes, Status>) -> Res
     };
     let mut response = Response::new(Body::from(body));
     *response.status_mut() = code;
+    response.headers_mut().extend(limit);
     response
         .headers_mut()
         .insert(CONTENT_TYPE, HeaderValue::from_static(if is_json { JSON } else { PROTOBUF }));

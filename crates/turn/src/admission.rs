@@ -198,11 +198,6 @@ impl Admission {
         self.own.look(Controller::is_overloaded)
     }
 
-    /// Whether commits are waiting for long, for whatever reason.
-    pub fn are_commits_late(&self) -> bool {
-        self.own.look(|controller| controller.is_late(Class::Commit))
-    }
-
     /// Whether this worker is holding commits back, small or large, because its links to a majority are full.
     pub fn are_links_full(&self) -> bool {
         self.own.look(Controller::are_links_full)

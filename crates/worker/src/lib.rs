@@ -45,7 +45,6 @@ mod spread;
 mod survey;
 mod turns;
 mod validate;
-mod vigour;
 mod watch;
 mod worker;
 mod workers;

@@ -9,10 +9,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use quorate_admission::{CatchUpWindows, Class, Load, Rejected, Request, StandingDelay};
+use quorate_admission::{
+    CatchUpWindows, Class, Condition, Load, Rejected, Request, Span, Stamina, StandingDelay,
+};
 use quorate_protocol::{
-    Answer, GroupId, Host, LinkLoad, LinkState, NodeId, Partition, RegionId, ReplicaStatus, Saved, Stop,
-    Vigour,
+    Answer, GroupId, Host, LinkLoad, NodeId, Partition, RegionId, ReplicaStatus, Saved, Stop,
 };
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
@@ -25,7 +26,6 @@ use crate::shared::Shared;
 use crate::signal::Signal;
 use crate::snapshots::Snapshots;
 use crate::spread::load_of_memory;
-use crate::vigour::{self, Stamina};
 use crate::{
     Admission, AttemptError, Driver, Options, PerWorker, Permit, batch_window, boot_clock, count_refusal,
 };
@@ -64,12 +64,8 @@ pub(crate) struct Meters {
     /// When the limits were last adjusted, and the thread's processor time then.
     adjusted: (Instant, Duration),
     expired: Instant,
-    was_overloaded: bool,
-    link_state: LinkState,
     stamina: Stamina,
-    vigour: Vigour,
-    lag: Duration,
-    is_saturated: bool,
+    condition: Condition,
 }
 
 impl Worker {
@@ -104,16 +100,12 @@ impl Worker {
             ticked: now,
             adjusted: (now, thread_time()),
             expired: now,
-            was_overloaded: false,
-            link_state: LinkState::Free,
             stamina: Stamina::default(),
-            vigour: Vigour::HasRoom,
-            lag: Duration::ZERO,
-            is_saturated: false,
+            condition: admission.own.look(Condition::of),
         };
         let (meters, lines) = (RefCell::new(meters), Default::default());
         let worker = Rc::new(Worker { index, shared, workers, drivers, admission, snapshots, meters, lines });
-        worker.configure_hosts();
+        worker.tell_hosts(worker.condition());
         spawn_local(worker.clone().run(end_of_turn));
         spawn_local(worker.clone().admit_in_turns());
         spawn_local(crate::attention::keep_watch());
@@ -141,9 +133,9 @@ impl Worker {
         &self.admission
     }
 
-    /// How long its peers' messages wait for this worker's time.
-    pub fn lag(&self) -> Duration {
-        self.meters.borrow().lag
+    /// How this worker was when it last adjusted its limits.
+    pub fn condition(&self) -> Condition {
+        self.meters.borrow().condition
     }
 
     /// Whether a majority of the regions could take on the commits that this worker refuses.
@@ -188,13 +180,7 @@ impl Worker {
     fn take_over(self: Rc<Self>, partition: Partition, luggage: Luggage) {
         let driver = self.driver(partition);
         driver.arrive(luggage);
-        let Meters { is_saturated, link_state, vigour, .. } = *self.meters.borrow();
-        driver.act(|host, _| {
-            host.set_saturated(is_saturated);
-            host.set_link_state(link_state);
-            host.set_vigour(vigour);
-        });
-        self.configure_hosts();
+        self.tell_hosts(self.condition());
         self.start_vigil(driver);
         // The number may have changed again while the partition was on its way.
         self.hand_over();
@@ -388,12 +374,6 @@ impl Worker {
         let demand = Demand { busy, requests_per_second, workers, cpu };
         batch_window::adjust(&demand, &self.options().batch_window);
 
-        let waiting =
-            meters.stamina.waiting(now - then, busy, batch_window::take_time_asleep(), thread_wait());
-        let is_saturated = meters.stamina.saturation(now - then, busy + waiting);
-        if std::mem::replace(&mut meters.is_saturated, is_saturated) != is_saturated {
-            self.drivers().for_each(|driver| driver.act(|host, _| host.set_saturated(is_saturated)));
-        }
         let load = Load {
             turn: meters.turns.take(),
             jobs: meters.jobs.take(),
@@ -407,34 +387,31 @@ impl Worker {
             has_readers: meters.last_read.is_some_and(|read| now < read + READS_MATTER_FOR),
             is_catching_up: self.drivers().any(|driver| driver.look(|host, _| host.is_catching_up())),
         };
-        *self.shared.loads[self.index].lock() = load;
-        let before = self.admission.own.look(|controller| controller.catch_up_windows());
-        self.admission.own.act(|controller, now| {
+        let mut span = Span {
+            length: now - then,
+            busy,
+            asleep: batch_window::take_time_asleep(),
+            waited: thread_wait(),
+            do_others_have_room: self.drivers().any(|it| it.look(|host, _| host.do_others_have_room())),
+            load,
+        };
+        let condition = self.admission.own.act(|controller, _| {
             controller.remove_abandoned(|waiter| waiter.is_closed());
-            controller.adjust(now, &load)
+            meters.stamina.report(now, &mut span, controller)
         });
-        if self.admission.own.look(|controller| controller.catch_up_windows()) != before {
-            self.configure_hosts();
+        let (load, before) = (span.load, std::mem::replace(&mut meters.condition, condition));
+        *self.shared.loads[self.index].lock() = load;
+        if condition != (Condition { lag: condition.lag, ..before }) {
+            self.tell_hosts(condition);
         }
-        let state = self.admission.own.look(|controller| controller.link_state());
-        if std::mem::replace(&mut meters.link_state, state) != state {
-            self.drivers().for_each(|driver| driver.act(|host, _| host.set_link_state(state)));
-        }
-        let is_overloaded = self.admission.is_overloaded();
-        meters.lag = vigour::lag(&load.links);
-        let has_stand_ins = self.drivers().any(|driver| driver.look(|host, _| host.do_others_have_room()));
-        let vigour = meters.stamina.judge(now, now - then, &load, has_stand_ins);
-        if std::mem::replace(&mut meters.vigour, vigour) != vigour {
-            self.drivers().for_each(|driver| driver.act(|host, _| host.set_vigour(vigour)));
-        }
-        match (std::mem::replace(&mut meters.was_overloaded, is_overloaded), is_overloaded) {
+        match (before.is_overloaded, condition.is_overloaded) {
             (false, true) => {
                 tracing::warn!(worker = self.index, ?load, "overloaded: holding calls or commits back")
             }
             (true, false) => tracing::info!(worker = self.index, "no longer overloaded"),
             _ => {}
         }
-        let is_calm = !self.admission.are_links_full()
+        let is_calm = !condition.are_links_full
             && self.drivers().all(|driver| driver.look(|host, _| is_untroubled(host)));
         let load = demand.load().max(load_of_memory(self.fullness()));
         self.report_load(now, now - then, is_calm.then_some(load));
@@ -458,10 +435,17 @@ impl Worker {
         }
     }
 
-    fn configure_hosts(&self) {
-        let CatchUpWindows { catch_up, demand } = self.admission.own.look(|it| it.catch_up_windows());
+    fn tell_hosts(&self, Condition { is_saturated, vigour, link_state, windows, .. }: Condition) {
+        let CatchUpWindows { catch_up, demand } = windows;
         let [catch_up, demand] = [catch_up, demand].map(|window| self.options().share(window));
-        self.drivers().for_each(|driver| driver.act(|host, _| host.set_windows(catch_up, demand)));
+        for driver in self.drivers() {
+            driver.act(|host, _| {
+                host.set_saturated(is_saturated);
+                host.set_link_state(link_state);
+                host.set_vigour(vigour);
+                host.set_windows(catch_up, demand);
+            });
+        }
     }
 }
 

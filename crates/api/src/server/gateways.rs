@@ -278,6 +278,7 @@ impl<'a> Conversation<'a> {
                 report: Report::default(),
                 source: None,
                 version: None,
+                refusal: None,
             }),
             Some(charge),
         );
@@ -464,6 +465,7 @@ impl<'a> Conversation<'a> {
             .fold(of_token, Condition::max);
         let is_confirmed =
             matches!(node.confirmed_stamp(std::time::Instant::now()).now_or_never(), Some(Ok(_)));
+        let load = worker.condition();
         let wants_calls = is_confirmed && !node.membership().has_given_notice();
         Pong {
             clock: uptime(),
@@ -471,10 +473,10 @@ impl<'a> Conversation<'a> {
             chart: node.map().version,
             active_workers: node.workers().active() as u16,
             condition: if wants_calls { condition } else { condition.max(Condition::Unwell) },
-            is_overloaded: worker.admission().is_overloaded(),
-            lag: worker.lag(),
-            are_links_full: worker.admission().are_links_full(),
-            has_backlog: worker.admission().are_commits_late(),
+            is_overloaded: load.is_overloaded,
+            lag: load.lag,
+            are_links_full: load.are_links_full,
+            has_backlog: load.are_commits_late,
         }
     }
 

@@ -145,9 +145,9 @@ impl<N: Nodes> Call<'_, N> {
                 answer.version.inspect(|&version| self.highest.note(version, uptime()));
                 let home = ticket.zip(group).map(|(ticket, group)| Home { node, group, ticket });
                 let heard = Heard { fate, home, has_strays, is_passing: answer.may_differ_elsewhere() };
-                let result = answer.result.map_err(|(code, why)| match code.into() {
-                    Code::DeadlineExceeded if is_early() => Status::unavailable(why),
-                    code => Status::new(code, why),
+                let result = answer.into_result().map_err(|why| match why.code() {
+                    Code::DeadlineExceeded if is_early() => Status::unavailable(why.message()),
+                    _ => why,
                 });
                 (heard, result)
             }
