@@ -172,6 +172,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Counting the steps of a write](speed/counting-the-steps-of-a-write.md). Which steps could still be dropped, and what each gave.
 - [Every millisecond of a transaction](speed/every-millisecond-of-a-transaction.md). Nothing waits for a window at a node that has time.
 - [Every read has a budget, and every project a share](speed/expensive-reads.md). Budgets for reads, and what one project may take of a node.
+- [Fair queues in place of shares](speed/fair-queues-in-place-of-shares.md). No project has a fixed share any more. The one that has used least goes next, and nothing is refused while a thread is free.
 - [Fifteen servers](speed/fifteen-servers.md). A twelfth of the peak, with its faults.
 - [Five servers through gateways](speed/five-servers-through-gateways.md). What limits five real machines, now that one machine carries 7,000 writes a second?
 - [Large commits, long queries and HTTP/1.1, beside c64d4c4](speed/large-calls-and-http-1.md). Whether rebuilding the ordinary calls had slowed the others.

@@ -22,3 +22,5 @@ The tests are `the_reserves_of_a_small_nodes_connections_take_half_its_memory_at
 **What is left.** There is no one budget. Each partition has a link to each peer, the background threads are as many as on a large node, and the limits together exceed the memory. A flood of the largest calls took a node of 512 MiB to just that.
 
 **The test** of that is `known_issue_3083_what_the_background_threads_may_take_fits_in_a_small_nodes_memory`, which is expected to fail.
+
+**The third fix.** A small node has fewer background threads, and that test passes as `what_the_background_threads_may_take_fits_in_a_small_nodes_memory`. There is still no one budget for admission, links and caches, so the bug stays open.

@@ -63,3 +63,5 @@ So is `known_issue_660_a_connection_waits_only_so_long_for_its_round`, which sho
 
 **The cost.** A call that has waited for its node has less time left, and so may fail where it would have succeeded late. A read that has surely waited for 4.5 s is refused unless it can be answered at once.
 A flood of handshakes can take most of a node's time for its first 4.5 s. A connection that is behind makes one more system call for each read of its socket.
+
+**Since [fair queues](../speed/fair-queues-in-place-of-shares.md),** new connections have no quota, and get all the time that a worker has to spare. The second of those tests passes, as `new_connections_get_all_the_time_that_a_worker_has_to_spare`. The rest stays, for the reasons above.

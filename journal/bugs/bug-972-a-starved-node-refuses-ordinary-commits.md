@@ -18,3 +18,5 @@ A node that served such a commit could apply it after its deadline, [on top of a
 **The remedy.** Give each node cores of its own. The refused call did nothing, and may be sent again.
 
 **The test.** `known_issue_972_a_request_that_comes_as_a_stall_ends_is_known_to_be_new` is expected to fail. It shows the first cause.
+
+**The second cause is gone.** Commits have no rate any more, and [wait by their deadlines](../speed/one-queue-that-admits-by-deadline.md). The first stays, because its only remedy would risk a wrong answer.
