@@ -52,9 +52,8 @@ struct Flow<W> {
     /// What it has been charged, on the scale of [`Queue::served`].
     used: u64,
     began: Instant,
-    /// The seconds by which its refusals have shortened the wait that it allows. They come back in periods without a refusal.
+    /// The seconds by which its refusals have shortened the wait that it allows. They come back while it is empty.
     shortened_by: f64,
-    has_refused: bool,
 }
 
 pub struct Queue<W> {
@@ -97,17 +96,8 @@ impl<W> Queue<W> {
 
     fn flow_of(&mut self, now: Instant, request: &Request) -> &mut Flow<W> {
         let place = self.find(request).unwrap_or_else(|| {
-            let (key, (waiters, amount, shortened_by, has_refused)) =
-                (self.key_of(request), Default::default());
-            self.flows.push(Flow {
-                key,
-                waiters,
-                amount,
-                used: self.served,
-                began: now,
-                shortened_by,
-                has_refused,
-            });
+            let (key, (waiters, amount, shortened_by)) = (self.key_of(request), Default::default());
+            self.flows.push(Flow { key, waiters, amount, used: self.served, began: now, shortened_by });
             self.flows.len() - 1
         });
         let flow = &mut self.flows[place];
@@ -142,7 +132,6 @@ impl<W> Queue<W> {
     pub fn note_refusal(&mut self, request: &Request) {
         if let Some(flow) = self.find(request).map(|place| &mut self.flows[place]) {
             flow.shortened_by = (flow.shortened_by + 0.5 / self.pace.max(1.0)).min(MEMORY);
-            flow.has_refused = true;
         }
     }
 
@@ -208,10 +197,8 @@ impl<W> Queue<W> {
             // While nobody waits, what starts is only what has come.
             let kept = if is_waited_for { (-seconds / MEMORY).exp() } else { 1.0 };
             self.pace = (self.pace * kept).max(started as f64 / seconds);
-            for flow in &mut self.flows {
-                if !std::mem::take(&mut flow.has_refused) {
-                    flow.shortened_by = (flow.shortened_by - seconds / 2.0).max(0.0);
-                }
+            for flow in self.flows.iter_mut().filter(|flow| flow.waiters.is_empty()) {
+                flow.shortened_by = (flow.shortened_by - seconds / 2.0).max(0.0);
             }
         }
         let served = self.served;

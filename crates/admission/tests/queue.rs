@@ -13,7 +13,7 @@ fn millis(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
-/// Keeps ten jobs of each project waiting for the threads of long reads, for a minute. A job takes its project's number of
+/// Keeps 14 jobs of each project waiting for the threads of long reads, for a minute. A job takes its project's number of
 /// milliseconds. Returns the milliseconds of the threads that each project has had.
 fn thread_time_of(projects: &[u64]) -> Vec<u64> {
     let began = Instant::now();
@@ -44,8 +44,8 @@ fn thread_time_of(projects: &[u64]) -> Vec<u64> {
 
 #[test]
 fn projects_get_equal_time_however_long_their_jobs_are() {
-    let had = thread_time_of(&[2, 20, 200]);
-    assert!(had.iter().all(|&time| (76_000..84_000).contains(&time)), "{had:?}");
+    let had = thread_time_of(&[2, 3, 5, 20, 30, 50, 200, 300]);
+    assert!(had.iter().all(|&time| (29_000..31_000).contains(&time)), "{had:?}");
 }
 
 /// Bugs 3064 and 3113. The neighbour calls twice a second, and the machine is busy.
