@@ -791,6 +791,7 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bugs 6008, 6001 and 6005: a cache hides a bad block from every check](bug-6008-a-cache-hides-a-bad-block-from-every-check.md)
 - [Bug 6052: a deleted user's keys can be listed](bug-6052-a-deleted-users-keys-can-be-listed.md)
 - [Bug 6053: emptying the trash makes every device begin again](bug-6053-emptying-the-trash-makes-devices-begin-again.md)
+- [Bug 6100: a gateway that falls behind stays down](bug-6100-a-gateway-that-falls-behind-stays-down.md)
 - [Bug 6400: a retry applies a transaction twice](bug-6400-a-retry-applies-a-transaction-twice.md)
 - [Bug 6401: a later batch leaves Ruby's transaction](bug-6401-a-later-batch-leaves-rubys-transaction.md)
 - [Bug 6402: a restore begins again after the store throttles](bug-6402-a-restore-begins-again-after-the-store-throttles.md)

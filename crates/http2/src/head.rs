@@ -61,6 +61,11 @@ impl Head {
         self.fields().filter(move |field| field.0 == name.as_bytes()).map(|field| field.1)
     }
 
+    /// Its size as HPACK counts it, which is more than it holds.
+    pub fn size(&self) -> usize {
+        self.0.iter().map(Field::size).sum()
+    }
+
     /// Whether its fields are valid, and it names a method, a scheme and a path once each, before all other fields.
     pub(crate) fn is_a_request(&self) -> bool {
         let (mut counts, mut is_in_order) = ([0; PSEUDO_NAMES.len()], true);

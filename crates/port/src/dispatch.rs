@@ -55,6 +55,8 @@ pub struct Dispatcher<B> {
     pub credit: Rc<Credit>,
     pub arrivals: Arrivals,
     pub is_encrypted: Cell<bool>,
+    /// Whether its last round has left requests for the next.
+    pub is_behind: Cell<bool>,
     pub greeting: Greeting,
     pub receipts: Receipts,
     turns_for_routes: Semaphore,
@@ -68,6 +70,7 @@ impl<B: Backend> Dispatcher<B> {
             credit: Rc::default(),
             arrivals,
             is_encrypted: Cell::new(false),
+            is_behind: Cell::new(false),
             greeting: Greeting::default(),
             receipts: Receipts::default(),
             turns_for_routes: Semaphore::new(ROUTES_AT_ONCE),

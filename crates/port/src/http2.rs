@@ -21,17 +21,19 @@ use quorate_call::{Changes, Method};
 use quorate_http2::{Answer, Code, Connection as Wire, Event, Head, Limits, StreamId, put_field};
 use quorate_protocol::Instant;
 use quorate_transport::uptime;
+use quorate_turn::attention::UNNOTICED;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::task::yield_now;
 use tokio::time::timeout;
 use tonic::Status;
 
 use super::backend::Backend;
+use super::backlog::Backlog;
 use super::backpressure::{Backpressure, Ration};
 use super::body::Source;
-use super::connections::RESERVED_STREAMS;
+use super::connections::{Charge, RESERVED_STREAMS};
 use super::delivery::{Receipt, Receipts};
-use super::dispatch::{Dispatcher, method_of};
+use super::dispatch::{Dispatcher, failure_of, method_of};
 use super::frames::PREFACE_BYTES;
 use super::limits::{HANDSHAKE, MAX_HEADER_BYTES};
 use super::tasks::Tasks;
@@ -98,7 +100,7 @@ pub async fn converse(
     timeout(HANDSHAKE, socket.read_exact(&mut preface)).await??;
     wire.borrow_mut().receive(&preface, &mut events).map_err(breach)?;
     dispatcher.greeting.note(opened);
-    let (mut calls, mut grace) = (Tasks::default(), None);
+    let (mut calls, mut backlog, mut grace) = (Tasks::default(), Backlog::<Read>::default(), None);
     let (mut calls_of_ration, mut most_waiting, mut abandoned, mut malformed) = (0, 0, 0, 0);
     // Whether every call has had its whole answer written.
     let mut is_idle = false;
@@ -143,14 +145,42 @@ pub async fn converse(
             return Poll::Ready(received.map(|()| Ending::CutShort));
         }
         calls.poll(cx, CALLS_ENDED_IN_A_ROUND + events.len());
+        let mut begin = |id: StreamId, head, body, waited| {
+            calls.start(id.into(), || call(dispatcher, head, body, waited))
+        };
+        backlog.begin_round();
+        while !backlog.is_empty()
+            && let now = uptime()
+            && let Some((Read { head, body, arrived }, verdict)) =
+                backlog.pop(now, |it| wire.borrow().is_open(it.body.id))
+        {
+            match verdict.map_err(failure_of(head.text(":path").unwrap_or_default())) {
+                Ok(()) => begin(body.id, head, body, Some(now.since(arrived)).filter(|&it| it >= UNNOTICED)),
+                Err(why) => grpc::respond(&mut wire.borrow_mut(), body.id, Err(why)),
+            }
+        }
         for event in events.drain(..) {
             let Event::Request(id, head) = event else { continue };
             let Some(body) = Incoming::of(wire, id) else { continue };
             if grace.as_mut().is_some_and(|it: &mut Grace| !it.take_call(uptime())) {
                 wire.borrow_mut().reset(id, Code::Refused);
+            } else if !backlog.take_room()
+                && let Some(charge) = place_in_backlog(dispatcher, &head, &body)
+            {
+                let (now, timeout) = (uptime(), grpc::timeout(&head));
+                backlog.push(
+                    Read { head, body, arrived: now - waited.unwrap_or_default() },
+                    now,
+                    timeout,
+                    charge,
+                );
             } else {
-                calls.start(id.into(), || call(dispatcher, head, body, waited));
+                begin(id, head, body, waited);
             }
+        }
+        dispatcher.is_behind.set(!(backlog.is_empty() && ration.is_drained()));
+        if !backlog.is_empty() {
+            cx.waker().wake_by_ref();
         }
         events.shrink_to(RESERVED_STREAMS);
         // A proxy's connection carries other clients' calls too, so those get their answers first.
@@ -194,12 +224,29 @@ pub async fn converse(
         if is_useless { Poll::Ready(Ok(Ending::CutShort)) } else { Poll::Pending }
     })
     .await;
-    drop((socket, events));
+    drop((socket, events, backlog));
     while calls.len() > CALLS_ENDED_IN_A_ROUND {
         calls.cancel_some(CALLS_ENDED_IN_A_ROUND);
         yield_now().await;
     }
     ended
+}
+
+/// A read in the [`Backlog`].
+struct Read<'a> {
+    head: Head,
+    body: Incoming<'a>,
+    /// The earliest time at which it may have reached this machine.
+    arrived: Instant,
+}
+
+/// The charge for a call's place in the backlog, if it may wait there. A commit finishes what has been begun, and so never does.
+/// Admission control has queues of its own.
+fn place_in_backlog(dispatcher: &Dispatcher<impl Backend>, head: &Head, body: &Incoming) -> Option<Charge> {
+    let Dispatcher { backend, connection, .. } = dispatcher;
+    (backend.admission().is_none() && connection.is_proven() && body.is_whole).then_some(())?;
+    (grpc::is_grpc(head) && method_of(head.text(":path")?)?.reads()).then_some(())?;
+    connection.clone().admit_waiting(head.size() + body.aside.len()).ok()
 }
 
 pub fn breach(code: Code) -> io::Error {

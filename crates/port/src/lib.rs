@@ -2,6 +2,7 @@
 
 mod arrivals;
 mod backend;
+mod backlog;
 mod backpressure;
 pub mod body;
 mod caller;

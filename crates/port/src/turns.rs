@@ -62,6 +62,10 @@ pub async fn run<T>(
                 return Some(end);
             }
             woken().await;
+            if dispatcher.is_behind.get() {
+                // The answers that have come go before more calls are begun. Otherwise they would back up until they expire (bug 6100).
+                yield_now().await;
+            }
             continue;
         };
         let is_light = dispatcher.connection.is_light() && credit.last_round() <= LIGHT_ROUND;

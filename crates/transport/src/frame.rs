@@ -156,12 +156,12 @@ impl Inbox {
         }
     }
 
-    /// Waits for more bytes. The buffer grows with what arrives, not with what a header claims.
-    pub async fn fill(&mut self) -> io::Result<()> {
+    /// Waits for more bytes. The buffer grows with what arrives, not with what a header claims. It returns how many have come.
+    pub async fn fill(&mut self) -> io::Result<usize> {
         self.shrink_to(KEPT_BUFFER);
         self.buffer.reserve(READ_SIZE.min(self.largest));
         match self.reader.read_buf(&mut self.buffer).await {
-            Ok(1..) => Ok(()),
+            Ok(bytes @ 1..) => Ok(bytes),
             Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error),
             _ => Err(io::Error::other("the peer closed the connection")),
         }
@@ -183,9 +183,7 @@ impl Inbox {
             self.unpaused_bytes = 0;
             tokio::task::yield_now().await;
         }
-        let before = self.buffer.len();
-        self.fill().await?;
-        let bytes = self.buffer.len() - before;
+        let bytes = self.fill().await?;
         self.unpaused_bytes += bytes;
         Ok(bytes)
     }
@@ -244,7 +242,7 @@ impl Inbox {
         loop {
             match self.pop()? {
                 Some(frame) => return Ok(frame),
-                None => self.fill().await?,
+                None => _ = self.fill().await?,
             }
         }
     }

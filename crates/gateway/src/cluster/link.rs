@@ -83,7 +83,8 @@ impl Link {
         inbox.trust();
         loop {
             inbox.expect_whole_frame();
-            let bytes = inbox.fill_in_turns().await?;
+            // Each answer ends a call, so reading all that have come cannot keep the thread for long.
+            let bytes = inbox.fill().await?;
             self.traffic.borrow_mut().surplus += bytes as i64;
             self.heard.set(uptime());
             while let Some((number, reply)) = inbox.pop_decoded()? {

@@ -18,6 +18,8 @@ pub(super) const ANONYMOUS_BYTES: usize = 6 * CALL_BYTES;
 /// What a call is reckoned to hold before its body: its task, its stream and its place in a queue. Those take
 /// about 4 KiB, and the rest is for what the allocator wastes.
 pub(super) const CALL_BYTES: usize = 5 << 10;
+/// The same for a request that has only its stream, and a place in a queue.
+const WAITING_BYTES: usize = 384;
 
 /// One call's share of the memory, given back when it is dropped.
 pub struct Charge {
@@ -45,6 +47,12 @@ impl Connection {
         let mut charge = self.charge(0)?;
         charge.bill(tenant);
         charge.add(size_of::<Charge>() + bytes).map(|()| charge)
+    }
+
+    /// Charges a request of so many bytes that has not begun. Those may fill half of each limit, and so leave room to begin them.
+    pub fn admit_waiting(self: Arc<Self>, bytes: usize) -> Result<Charge, Full> {
+        let mut charge = self.charge(0)?;
+        charge.add_with_margin(WAITING_BYTES + bytes, |held| 2 * held).map(|()| charge)
     }
 
     /// Admits a call that anybody may make, such as a health check.
