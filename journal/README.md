@@ -142,6 +142,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [`ABORTED` must hold in every group](network/aborted-means-in-every-group.md). A transaction that committed after `ABORTED`, and fair shares of open transactions.
 - [gRPC straight on h2, with calls run in their connection's task](network/client-port.md). gRPC straight on `h2`, and hostile connections.
 - [Closing late newcomers](network/closing-late-newcomers.md). Not kept. Closing connections that have waited too long for their greeting helped in a model, and not at a real node.
+- [Finish before you begin](network/finish-before-you-begin.md). A gateway that fell behind began new calls before it ended old ones, and then ended none (bug 6100).
 - [Full links](network/full-links.md). Pings measure each link's queue, and commits are refused at their origin to keep it short.
 - [Connections pay for their time with good calls](network/hostile-connections.md). Connections pay for their time with good calls.
 - [JSON and GQL end at the port](network/json-and-gql-end-at-the-port.md). Both are translated before a call is routed, so nodes and gateways share the code and other calls pay nothing.
@@ -212,6 +213,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A load generator that can be believed](testing/a-load-generator-that-can-be-believed.md). Pacing, checking every answer, and how it misled us.
 - [A quick loop](testing/a-quick-loop.md). Why the tests run under nextest, and why some keep their data in memory.
 - [A review by applications](testing/a-review-by-applications.md). Other libraries' suites found no fault. Random orders of reads, and writers in the background, did.
+- [A rig in virtual time](testing/a-rig-in-virtual-time.md). The gateway's routing runs unchanged against 180 stand-in nodes, in one thread, and a seed replays exactly.
 - [An independent record of closed times](testing/an-independent-record-of-closed-times.md)
 - [An independent record of the first fixes](testing/an-independent-record-of-the-first-fixes.md)
 - [An independent record of version 12](testing/an-independent-record-of-version-12.md)

@@ -15,6 +15,8 @@ mod metrics;
 mod options;
 mod pace;
 mod port;
+#[cfg(test)]
+mod rig;
 mod threads;
 
 use std::rc::Rc;

@@ -10,8 +10,7 @@ use quorate_call::wire::{self, Head, Preface, Reply, Request, Welcome};
 use quorate_protocol::{Instant, Partition};
 use quorate_transport::frame::Connection;
 use quorate_transport::uptime;
-use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
@@ -24,7 +23,16 @@ const TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Holds the TLS settings and the token. Their files are read whenever they are needed, so they may be replaced.
 #[derive(Clone)]
-pub struct Dialer(Options);
+pub struct Dialer {
+    options: Options,
+    /// In the rig, the gateway's number. It then dials pipes in memory.
+    #[cfg(test)]
+    pub in_rig: Option<usize>,
+}
+
+trait Socket: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Socket for T {}
 
 /// A connection that a node has welcomed.
 pub struct Dialed {
@@ -50,7 +58,11 @@ fn mistake(why: anyhow::Error) -> Status {
 
 impl Dialer {
     pub fn new(options: &Options) -> Result<Dialer> {
-        let dialer = Dialer(options.clone());
+        let dialer = Dialer {
+            options: options.clone(),
+            #[cfg(test)]
+            in_rig: None,
+        };
         let (token, tls) = (dialer.token()?, dialer.tls()?);
         if let Some(file) = &options.token_file {
             ensure!(
@@ -67,10 +79,10 @@ impl Dialer {
     }
 
     pub fn token(&self) -> Result<Option<String>> {
-        let text = match &self.0.token_file {
+        let text = match &self.options.token_file {
             Some(file) => quorate_transport::read_text(file)
                 .with_context(|| format!("cannot read {}", file.display()))?,
-            None => self.0.token.clone().unwrap_or_default(),
+            None => self.options.token.clone().unwrap_or_default(),
         };
         let token = quorate_transport::clean_token(&text);
         ensure!(
@@ -81,7 +93,7 @@ impl Dialer {
     }
 
     fn tls(&self) -> Result<Option<TlsConnector>> {
-        let Some(file) = &self.0.ca else { return Ok(None) };
+        let Some(file) = &self.options.ca else { return Ok(None) };
         let pem =
             quorate_transport::read_text(file).with_context(|| format!("cannot read {}", file.display()))?;
         let mut roots = RootCertStore::empty();
@@ -98,26 +110,41 @@ impl Dialer {
         proxy: Option<SocketAddr>,
     ) -> Result<Dialed, Status> {
         let dialing = async {
-            let mut socket = quorate_transport::connect(address, proxy).await.map_err(unreachable)?;
-            let (tls, token) = (self.tls().map_err(mistake)?, self.token().map_err(mistake)?);
-            let preface = Preface { version: wire::VERSION, is_encrypted: tls.is_some(), partition };
-            socket.write_all(&preface.encode()).await.map_err(unreachable)?;
-            match tls {
-                Some(tls) => greet(self.encrypt(socket, address, tls).await?, token).await,
-                None => greet(Connection::over(socket), None).await,
+            #[cfg(test)]
+            if let Some(gateway) = self.in_rig {
+                return self
+                    .open(crate::rig::connect(gateway, address).map_err(unreachable)?, address, partition)
+                    .await;
             }
+            let socket = quorate_transport::connect(address, proxy).await.map_err(unreachable)?;
+            self.open(socket, address, partition).await
         };
         tokio::time::timeout(TIMEOUT, dialing).await.map_err(|_| Status::unavailable("it does not answer"))?
     }
 
+    async fn open(
+        &self,
+        mut socket: impl Socket,
+        address: &str,
+        partition: Partition,
+    ) -> Result<Dialed, Status> {
+        let (tls, token) = (self.tls().map_err(mistake)?, self.token().map_err(mistake)?);
+        let preface = Preface { version: wire::VERSION, is_encrypted: tls.is_some(), partition };
+        socket.write_all(&preface.encode()).await.map_err(unreachable)?;
+        match tls {
+            Some(tls) => greet(self.encrypt(socket, address, tls).await?, token).await,
+            None => greet(Connection::over(socket), None).await,
+        }
+    }
+
     async fn encrypt(
         &self,
-        socket: TcpStream,
+        socket: impl Socket,
         address: &str,
         tls: TlsConnector,
     ) -> Result<Connection, Status> {
         let host = address.rsplit_once(':').unwrap_or_default().0.trim_matches(['[', ']']);
-        let name = self.0.server_name.as_deref().unwrap_or(host);
+        let name = self.options.server_name.as_deref().unwrap_or(host);
         let name =
             ServerName::try_from(name.to_owned()).with_context(|| format!("no certificate can name {name}"));
         let socket = tls.connect(name.map_err(mistake)?, socket).await.map_err(|error| {

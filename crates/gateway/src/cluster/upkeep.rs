@@ -64,7 +64,7 @@ impl Cluster {
                 self.tick(now, elapsed.min(HELD_UP));
             }
         };
-        tokio::select! { mistake = self.keep_asking_seeds() => mistake, never = ticking => never }
+        tokio::select! { biased; mistake = self.keep_asking_seeds() => mistake, never = ticking => never }
     }
 
     /// Marks the nodes that must be watched as wanted, and lets those go that nobody wants.

@@ -1,0 +1,209 @@
+//! A stand-in for a node. It speaks the real wire and has the real admission control, and its calls only take time.
+
+use std::cell::{Cell, RefCell};
+use std::io;
+use std::rc::Rc;
+use std::time::Duration;
+
+use quorate_admission::{Class, Request as Work, Settings};
+use quorate_call::wire::{Head, Pong, Preface, Reply, Request, Welcome};
+use quorate_call::{Answer, Message, Order};
+use quorate_protocol::{Instant, NodeId, Tenant};
+use quorate_transport::frame::{Connection, Inbox, Outbox};
+use quorate_transport::uptime;
+use quorate_turn::admission::{Admission, ControllerCell};
+use quorate_txn::Fate;
+use quorate_virtual_time::Way;
+use rustc_hash::FxHashMap;
+use tokio::io::{AsyncReadExt, DuplexStream};
+use tokio::task::{JoinSet, spawn_local};
+use tokio::time::sleep;
+use tonic::Status;
+
+use super::load::{self, Record};
+use super::{Access, Shape, address};
+
+/// The microseconds that a worker takes to read a request, to answer a read, and to make a commit.
+const TO_DECODE: u64 = 3;
+const TO_READ: u64 = 30;
+const TO_COMMIT: u64 = 300;
+/// A commit then waits so long for other regions.
+const ROUND: Duration = Duration::from_millis(80);
+const READ_ANSWER_BYTES: usize = 1000;
+/// Nothing is read while more than this waits to be sent, as at a real node.
+const MAX_UNSENT_BYTES: usize = 64 << 10;
+const TURN: Duration = Duration::from_millis(1);
+
+pub struct Node {
+    pub id: NodeId,
+    pub address: String,
+    pub access: Access,
+    /// How many calls it has read.
+    pub calls: Cell<u64>,
+    shape: Shape,
+    workers: Vec<Rc<Worker>>,
+    /// It is `None` while the node is dead.
+    connections: RefCell<Option<JoinSet<io::Result<()>>>>,
+    process: Cell<u64>,
+    record: Rc<Record>,
+}
+
+struct Worker {
+    admission: Admission,
+    /// It carries microseconds of work.
+    core: Way,
+}
+
+impl Node {
+    pub fn start(id: NodeId, shape: Shape, record: Rc<Record>) -> Rc<Node> {
+        let settings = Settings { workers: shape.workers.into(), ..Settings::default() };
+        let of_node = ControllerCell::new(&settings);
+        let worker = |_| {
+            let admission = Admission { own: ControllerCell::new(&settings), node: of_node.clone() };
+            let worker = Rc::new(Worker { admission, core: Way::default() });
+            spawn_local(worker.clone().take_turns());
+            worker
+        };
+        let (access, calls, connections, process) = Default::default();
+        let workers = (0..shape.workers).map(worker).collect();
+        let node =
+            Node { id, address: address(id), access, calls, shape, workers, connections, process, record };
+        node.starve(1.0);
+        node.restart();
+        Rc::new(node)
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.connections.borrow().is_some()
+    }
+
+    pub fn kill(&self) {
+        self.connections.take();
+    }
+
+    pub fn restart(&self) {
+        self.process.update(|process| process + 1);
+        self.connections.replace(Some(JoinSet::new()));
+    }
+
+    pub fn pause(&self, is_paused: bool) {
+        self.workers.iter().for_each(|worker| worker.core.cut(is_paused));
+    }
+
+    /// Leaves each worker this part of a core.
+    pub fn starve(&self, part: f64) {
+        self.workers.iter().for_each(|worker| worker.core.rate.set(Some(part * 1e6)));
+    }
+
+    pub fn accept(self: &Rc<Self>, socket: DuplexStream) {
+        self.connections.borrow_mut().as_mut().unwrap().spawn_local(self.clone().converse(socket));
+    }
+
+    async fn converse(self: Rc<Self>, mut socket: DuplexStream) -> io::Result<()> {
+        let mut preface = [0; _];
+        socket.read_exact(&mut preface).await?;
+        let worker = &self.workers[Preface::decode(preface).partition.index() % self.workers.len()];
+        let (Connection { inbox, writer, .. }, outbox) = (Connection::over(socket), Rc::<Outbox>::default());
+        tokio::select! {
+            biased;
+            ended = outbox.pump(writer) => ended,
+            ended = self.listen(worker, inbox, &outbox) => ended,
+        }
+    }
+
+    async fn listen(
+        self: &Rc<Self>,
+        worker: &Worker,
+        mut inbox: Inbox,
+        outbox: &Rc<Outbox>,
+    ) -> io::Result<()> {
+        let (mut tasks, running) = (JoinSet::new(), Rc::new(RefCell::new(FxHashMap::default())));
+        inbox.trust();
+        loop {
+            while outbox.backlog() > MAX_UNSENT_BYTES {
+                sleep(TURN).await;
+            }
+            inbox.fill().await?;
+            let frames = Vec::from_iter(std::iter::from_fn(|| inbox.pop().unwrap()));
+            worker.core.carry(TO_DECODE * frames.len() as u64).await;
+            while tasks.try_join_next().is_some() {}
+            for frame in frames {
+                let ((Head { number, .. }, request), _rest) = postcard::take_from_bytes(&frame).unwrap();
+                let reply = match request {
+                    Request::Hello(_) => Reply::Welcome(self.welcome(worker)),
+                    Request::Ping => Reply::Pong(self.pong(worker)),
+                    Request::Chart => Reply::Chart(self.shape.chart()),
+                    Request::Locate(node) => Reply::Address(address(node)),
+                    Request::Call { order, expires, .. } => {
+                        let (node, outbox, all) = (self.clone(), outbox.clone(), running.clone());
+                        let task = tasks.spawn_local(async move {
+                            outbox.send(&(number, Reply::Answer(node.call(&order, expires).await)));
+                            all.borrow_mut().remove(&number);
+                        });
+                        running.borrow_mut().insert(number, task);
+                        continue;
+                    }
+                    Request::Cancel => {
+                        running.borrow_mut().remove(&number).inspect(|task| task.abort());
+                        continue;
+                    }
+                    _ => unreachable!("the load makes only calls"),
+                };
+                outbox.send(&(number, reply));
+            }
+        }
+    }
+
+    async fn call(&self, order: &Order, expires: Instant) -> Answer {
+        self.calls.update(|calls| calls + 1);
+        let (group, call) = load::decode(order);
+        let partition = group.shard(super::SHARDS).partition(super::PARTITIONS);
+        let worker = &self.workers[partition.index() % self.workers.len()];
+        let deadline = std::time::Instant::now() + expires.since(uptime());
+        let _permit = match worker.admission.admit(Work::new(Class::Call, Tenant(1)).by(deadline)).await {
+            Ok(permit) => permit,
+            Err(rejected) => return Answer::refusal(Status::unavailable(rejected.to_string())),
+        };
+        worker.core.carry(if order.method.writes() { TO_COMMIT } else { TO_READ }).await;
+        if uptime() >= expires {
+            return Answer::refusal(Status::deadline_exceeded("its time is over"));
+        }
+        let (mut answer, mut reply) = (Answer::refusal(Status::ok("")), call.to_le_bytes().to_vec());
+        if order.method.writes() {
+            self.record.note_effect(call);
+            sleep(ROUND).await;
+            answer.report.fate = Fate::Committed;
+        } else {
+            reply.resize(READ_ANSWER_BYTES, 0);
+        }
+        Answer { result: Ok(Message::copied(&reply)), ..answer }
+    }
+
+    fn welcome(&self, worker: &Worker) -> Welcome {
+        let (process, workers, pong) = (self.process.get(), self.workers.len(), self.pong(worker));
+        Welcome { cluster: 1, node: self.id, process, workers, pong, identity: None }
+    }
+
+    fn pong(&self, worker: &Worker) -> Pong {
+        let (active_workers, is_overloaded) = (self.shape.workers, worker.admission.is_overloaded());
+        Pong { clock: uptime(), running_time: Some(1), active_workers, is_overloaded, ..Pong::default() }
+    }
+}
+
+impl Worker {
+    /// A turn ends when its core has done all the work that has been admitted.
+    async fn take_turns(self: Rc<Self>) {
+        let cell = &self.admission.own;
+        loop {
+            if !cell.look(|it| it.wants_turn(Class::Call) || it.has_waiters()) {
+                cell.needs_attention.notified().await;
+            }
+            sleep(TURN).await;
+            self.core.carry(0).await;
+            cell.act(|controller, now| {
+                controller.next_turn(now);
+                controller.tick(now);
+            });
+        }
+    }
+}
