@@ -90,7 +90,6 @@ mod tests {
     use quorate_call::{Changes, Message, Method};
     use quorate_http2::frame::{self, flag, kind};
     use quorate_http2::put_field;
-    use quorate_transport::uptime;
     use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
     use tokio::task::{LocalSet, spawn_local, yield_now};
 
@@ -98,7 +97,6 @@ mod tests {
     use crate::connections::Connections;
     use crate::dispatch::Dispatcher;
     use crate::guard::{Guard, NoTokens};
-    use crate::turns::HeadStart;
     use crate::{Arrivals, Backend, Call, http2, turns};
 
     /// It notes each call that is begun, and never answers.
@@ -167,7 +165,7 @@ mod tests {
         drop(dispatcher.connection.begin_commit());
         let serving = async move {
             let conversation = http2::converse(socket, std::time::Instant::now(), &dispatcher);
-            turns::run(&dispatcher, HeadStart::new(uptime(), uptime()), (), conversation).await;
+            turns::run(&dispatcher, (), conversation).await;
         };
         let begun = || notary.1.borrow().len();
         let watching = async {
