@@ -36,6 +36,8 @@ pub enum Feature {
     ReadsOfMarksAndSharedCommits,
     /// A node refuses the direct commits that a client library may send twice.
     DirectCommitsAreGuarded,
+    /// Pages and the blocks of a backup are compressed with zstd.
+    ZstdPagesAndBackups,
 }
 
 impl Feature {

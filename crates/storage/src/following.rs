@@ -47,6 +47,11 @@ impl Store {
         segments.first().is_none_or(|first| first.start <= from && first.age() < KEPT_IF_NEEDED_FOR)
     }
 
+    /// Why the log keeps deleted data for longer than [`Store::erase_within`] allows, if it does. It never blocks.
+    pub fn erasure_held_up(&self) -> Option<String> {
+        self.parts.erasure_held_up.lock().clone()
+    }
+
     /// Has the vote log keep its entries for this long, for [`Store::retrace`], even if it then takes more room than is its share.
     pub fn keep_log_to_retrace(&self, age: Duration) {
         self.parts.retraced_log_age_s.store(age.as_secs(), Relaxed);

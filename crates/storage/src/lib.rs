@@ -39,6 +39,7 @@ mod unfinished;
 mod version;
 mod vote_log;
 mod watch;
+pub mod zstd;
 
 pub use cached::Cached;
 pub use damage::{DamageReport, Remains, check_disk};

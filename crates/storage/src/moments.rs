@@ -23,6 +23,8 @@ use crate::{Reach, Replay, Result, Store, View};
 /// only a few, unless some group would have more than this many entries to execute between two.
 const MAX_SLOTS_BETWEEN: u64 = 4096;
 const LEAST_INTERVAL: Duration = Duration::from_secs(60);
+/// A read of several groups may need the states of a moment ago.
+const SHORT_PERIOD: Duration = Duration::from_secs(10);
 /// Snapshots divide the period, and the log, into at least so many parts.
 const PARTS: u32 = 3;
 const ENTRY_BYTES_AT_ONCE: usize = 256 << 10;
@@ -51,12 +53,19 @@ pub struct Moments<Snapshot = Arc<Tables>> {
     period: Duration,
     /// How much the log may take.
     log_bytes: u64,
+    /// Snapshots keep what has been deleted, so a disk that is nearly full gets by with [`SHORT_PERIOD`].
+    pub is_short_of_room: bool,
 }
 
 impl<Snapshot> Moments<Snapshot> {
     /// Keeps what is needed to go back for that long.
     pub fn new(period: Duration) -> Moments<Snapshot> {
-        Moments { kept: VecDeque::new(), period, log_bytes: 0 }
+        Moments { kept: VecDeque::new(), period, log_bytes: 0, is_short_of_room: false }
+    }
+
+    /// How far back it goes.
+    pub fn period(&self) -> Duration {
+        if self.is_short_of_room { self.period.min(SHORT_PERIOD) } else { self.period }
     }
 
     /// Adds the snapshot of a checkpoint, which has taken no group more than so many `slots` forward.
@@ -65,10 +74,11 @@ impl<Snapshot> Moments<Snapshot> {
         let (last, before) = (newest_first.next(), newest_first.next());
         let now = Moment { time, position, slots: slots + last.map_or(0, |last| last.slots) };
         if let Some((last, before)) = last.zip(before) {
-            let would_leave_gap = now.time - before.time > self.period / PARTS
+            let would_leave_gap = now.time - before.time > self.period() / PARTS
                 || now.position - before.position > self.log_bytes / u64::from(PARTS)
                 || now.slots - before.slots > MAX_SLOTS_BETWEEN;
-            if last.time - before.time < LEAST_INTERVAL || !would_leave_gap {
+            let is_too_soon = last.time - before.time < LEAST_INTERVAL && !self.is_short_of_room;
+            if is_too_soon || !would_leave_gap {
                 self.kept.pop_back();
             }
         }
@@ -89,7 +99,10 @@ impl<Snapshot> Moments<Snapshot> {
     /// and may take `log_bytes`.
     pub fn expire(&mut self, now: Instant, log_start: u64, log_bytes: u64) {
         self.log_bytes = log_bytes;
-        while self.kept.get(1).is_some_and(|(it, _)| now - it.time > self.period || it.position <= log_start)
+        while self
+            .kept
+            .get(1)
+            .is_some_and(|(it, _)| now - it.time > self.period() || it.position <= log_start)
         {
             self.kept.pop_front();
         }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -75,11 +75,17 @@ pub struct Parts {
     pub backup_needs_log_from: Mutex<Option<u64>>,
     /// The age up to which the log is kept for the checks of open transactions, in seconds.
     pub retraced_log_age_s: AtomicU64,
+    /// Whether the disk is so full that space matters more than history.
+    pub is_short_of_room: AtomicBool,
     /// The time within which deleted data must leave the files.
     pub erase_within: Mutex<Duration>,
     pub moments: Mutex<Moments>,
     pub bases: Mutex<crate::bases::Bases>,
+    /// See [`Store::erasure_held_up`](crate::Store::erasure_held_up).
+    pub erasure_held_up: Mutex<Option<String>>,
     pub exports: Exports,
+    /// Whether all peers read pages that are compressed with zstd.
+    pub sends_zstd: AtomicBool,
     pub indexer: Indexer,
     /// Wakes the maintenance thread.
     pub maintenance: Alarm,
@@ -116,10 +122,13 @@ impl Parts {
             mended: Mutex::default(),
             backup_needs_log_from: Mutex::default(),
             retraced_log_age_s: AtomicU64::default(),
+            is_short_of_room: AtomicBool::default(),
             erase_within: Mutex::new(ERASE_WITHIN),
             bases: Mutex::default(),
             moments: Mutex::new(Moments::new(Duration::ZERO)),
+            erasure_held_up: Mutex::default(),
             exports: Exports::default(),
+            sends_zstd: AtomicBool::default(),
             indexer: Indexer::default(),
             maintenance: Alarm::default(),
             scrubber: ScrubberState::default(),

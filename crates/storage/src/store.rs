@@ -258,6 +258,19 @@ impl Store {
         *self.parts.partitions[partition.index()].is_log_needed.lock() = Some(is_needed);
     }
 
+    /// Says whether the disk is nearly full. The store then keeps earlier states only for moments, and hurries to free what is deleted.
+    /// It never blocks.
+    pub fn set_short_of_room(&self, is_short: bool) {
+        if self.parts.is_short_of_room.swap(is_short, SeqCst) != is_short {
+            self.parts.maintenance.ring();
+        }
+    }
+
+    /// Says whether the cluster's version lets pages be compressed with zstd. The store's own is raised before its peers' are.
+    pub fn set_sends_zstd(&self, is_allowed: bool) {
+        self.parts.sends_zstd.store(is_allowed, SeqCst);
+    }
+
     /// Has every file read and checked once in each `period`, from where the last run left off. Until this is called,
     /// or with a period of zero, the store finds only the damage that reads and compactions run into.
     pub fn scrub_every(&self, period: Duration) {

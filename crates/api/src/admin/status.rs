@@ -115,6 +115,9 @@ pub struct NodeStatus {
     pub failing: Option<Vec<String>>,
     /// The nodes that it shares a shard with, and does not hear.
     pub unheard: Option<Vec<String>>,
+    /// Why its log keeps deleted data for longer than `erase_within_s` allows, if it does.
+    #[serde(default, deserialize_with = "quorate_call::wire::unless_absent")]
+    pub erasure_held_up: Option<String>,
 }
 
 /// A group that takes more than about 20 transactions a second.
@@ -262,6 +265,7 @@ pub async fn of_node(node: &Arc<Node>) -> NodeStatus {
         indexes,
         calls: Calls::so_far(),
         failing: Some(quorate_turn::chores::lasting_failures()),
+        erasure_held_up: node.store().erasure_held_up(),
         unheard: Some(unheard(node, &report)),
         hot: report.hot.iter().filter(|it| it.leader == node.id().region).map(|it| hot(node, it)).collect(),
     }

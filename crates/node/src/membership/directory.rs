@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use quorate_cluster::ClusterMap;
+use quorate_protocol::version::Feature;
 use quorate_storage::{Error, Store};
 use quorate_transport::identity::Refusal;
 use tokio::sync::watch;
@@ -30,6 +31,7 @@ pub fn load_map(store: &Store, shards: u16) -> Result<Option<ClusterMap>, Error>
 /// Stores the map, and tells the store about its version and its indexes.
 pub fn save_map(store: &Store, map: &ClusterMap) -> Result<(), Error> {
     store.raise_version(map.cluster_version)?;
+    store.set_sends_zstd(map.allows(Feature::ZstdPagesAndBackups));
     store
         .set_catalog(quorate_entity::Catalog { of_projects: map.project_indexes(), ..map.catalog.clone() })?;
     store.set_local(STORED_AS, &map.encode())

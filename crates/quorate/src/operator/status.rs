@@ -165,6 +165,7 @@ fn notes(Member { name, status, error, .. }: &Member) -> Vec<String> {
             .extend(status.waiting_for.iter().map(|(what, replicas)| format!("{replicas} replicas: {what}")));
         notes.extend(status.not_ready.clone().filter(|_| status.waiting_for.is_empty()));
         notes.extend(status.expiring.clone());
+        notes.extend(status.erasure_held_up.clone());
         notes.extend(status.failing.iter().flatten().cloned());
         let stopped = &status.stopped_groups;
         notes.extend(stopped.some.iter().map(|(group, why)| format!("group {group} is stopped: {why}")));

@@ -3,6 +3,7 @@
 
 pub mod deleter;
 pub mod indexer;
+mod padding;
 mod segments;
 pub mod space;
 mod spared;
@@ -32,6 +33,8 @@ const ROUND: Duration = Duration::from_secs(1);
 const IDLE_ROUND: Duration = Duration::from_secs(10);
 /// A store that is written slowly still takes a checkpoint this often, so that its old segments can go.
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(300);
+/// A delete frees nothing until a checkpoint has taken it, so a store that is short of room takes one this often.
+const SHORT_CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
 /// Sizing looks at every table, so for each this many bytes of them it skips one more round.
 const BYTES_PER_ROUND: u64 = 32 << 30;
 /// However small a shard is, freeing it rewrites all that is recent, and votes' syncs wait behind that. So shards
@@ -90,7 +93,10 @@ impl Background {
             cache,
             cache_bytes,
             space: Space::default(),
-            spared: spared::Spared::default(),
+            spared: Mutex::default(),
+            room_for_log: u64::MAX,
+            hurried: Instant::now(),
+            turn: padding::Turn::begin(parts.log.segments.end()),
             settings: Vec::new(),
             rounds: 0,
             opened: Instant::now(),
@@ -163,7 +169,12 @@ struct Maintenance {
     /// Its full size.
     cache_bytes: usize,
     space: Space,
-    spared: spared::Spared,
+    spared: Mutex<spared::Spared>,
+    /// As last measured.
+    room_for_log: u64,
+    turn: padding::Turn,
+    /// When a checkpoint was last asked for because room is short.
+    hurried: Instant,
     /// Those that RocksDB was last given.
     settings: settings::Settings,
     rounds: u64,
@@ -204,9 +215,10 @@ impl Rest {
     }
 }
 
-const TASKS: [Task; 4] = [
+const TASKS: [Task; 5] = [
     Task { name: "tidying", step: Maintenance::tidy, outlives_failure: false },
     Task { name: "preparing a segment", step: Maintenance::prepare_segment, outlives_failure: false },
+    Task { name: "closing a segment", step: Maintenance::pad_log, outlives_failure: false },
     Task { name: "freeing deleted files", step: Maintenance::free_deleted, outlives_failure: true },
     Task { name: "building indexes", step: Maintenance::index, outlives_failure: false },
 ];
@@ -259,14 +271,22 @@ impl Maintenance {
         }
         self.rounds += 1;
         self.cache.fit_blocks(&parts);
+        self.room_for_log = self.measure_room_for_log()?;
+        let is_short_of_room = parts.is_short_of_room.load(SeqCst);
+        parts.moments.lock().is_short_of_room = is_short_of_room;
+        if is_short_of_room && parts.usage.bytes() > 0 && self.hurried.elapsed() > SHORT_CHECKPOINT_EVERY {
+            self.hurried = Instant::now();
+            parts.usage.request_checkpoint();
+        }
         let is_trimming = self.trim_log()?;
+        *parts.erasure_held_up.lock() = self.what_holds_erasure_up();
 
         let position = parts.log.synced();
         let is_written = std::mem::replace(&mut self.last_position, position) != position;
         parts.engine.pacer.set_slack(Job::Compaction, if is_written { self.slack() } else { 0.0 });
         let is_transferring = parts.exports.age() | install::age(&parts)?;
         parts.bases.lock().expire(Instant::now());
-        parts.moments.lock().expire(Instant::now(), parts.log.segments.start(), self.log_bytes());
+        parts.moments.lock().expire(Instant::now(), parts.log.segments.start(), self.log_bytes(true));
         let is_pinned = parts.retired.lock().sweep(&parts);
         let is_busy = self.reclaim()? || is_written || is_transferring || is_pinned || is_trimming;
         let is_compacting = parts.engine.is_compacting();
@@ -310,7 +330,8 @@ impl Maintenance {
         if self.parts.engine.folder.is_nowhere() {
             return Ok(Rest::exactly(IDLE_ROUND));
         }
-        let has_freed = self.deleter.lock().free_a_piece(self.space.deleted_bytes())?;
+        let may_wait = if self.parts.is_short_of_room.load(SeqCst) { 0 } else { self.space.deleted_bytes() };
+        let has_freed = self.deleter.lock().free_a_piece(may_wait)?;
         Ok(if has_freed || (self.space.is_churning() && self.parts.engine.is_compacting()) {
             Rest::exactly(ROUND / 40)
         } else if self.parts.engine.is_compacting() {

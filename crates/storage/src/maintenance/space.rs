@@ -7,10 +7,8 @@ use std::collections::VecDeque;
 
 use crate::Sizes;
 
-const MIN_LOG_BYTES: u64 = 32 << 20;
 /// The part of the log that a restart replays has a fixed limit too, but that alone would dwarf a small store's data.
 const MIN_REPLAYED_BYTES: u64 = 32 << 20;
-const MAX_REPLAYED_BYTES: u64 = 256 << 20;
 const MIN_DELETED_BYTES: u64 = 48 << 20;
 const MAX_DELETED_BYTES: u64 = 512 << 20;
 const SAMPLES: usize = 120;
@@ -55,14 +53,6 @@ impl Space {
         let share = if self.is_churning() { self.sizes.live / 32 } else { u64::MAX };
         share.clamp(MIN_DELETED_BYTES, MAX_DELETED_BYTES)
     }
-
-    /// How much of the log is kept for peers: what is left, but for a margin for the part that a restart replays,
-    /// and for compactions under way. That part stops growing with the data, so a large store needs less margin.
-    pub fn log_bytes(&self) -> u64 {
-        let live = self.sizes.live.saturating_sub(2 * self.deepest_fall());
-        let margin = (live / 5 * 2).min(live / 5 + MAX_REPLAYED_BYTES);
-        (2 * live - margin).saturating_sub(self.sizes.tables).max(MIN_LOG_BYTES)
-    }
 }
 
 /// What a log of `log` bytes may take for a peer that is behind, on a disk with so many bytes used and free. A quarter of the disk
@@ -75,16 +65,6 @@ pub fn room_for_log(log: u64, used: u64, free: u64) -> u64 {
 mod tests {
     use super::*;
 
-    const MB: u64 = 1_000_000;
-
-    fn after(estimates: impl IntoIterator<Item = u64>) -> (u64, bool) {
-        let mut space = Space::default();
-        for live in estimates {
-            space.note(Sizes { live: live * MB, tables: 1100 * MB, ..Sizes::default() });
-        }
-        (space.log_bytes() / MB, space.is_churning())
-    }
-
     #[test]
     fn a_log_for_peers_gives_way_as_the_data_grows() {
         let room = |data: u64, log: u64| room_for_log(log, data + log, 4000 - data - log);
@@ -92,13 +72,5 @@ mod tests {
             [room(2000, 0), room(2000, 1500), room(2900, 1000), room(3500, 100)],
             [1000, 1000, 100, 31]
         );
-    }
-
-    #[test]
-    fn growth_costs_the_log_nothing_and_churn_costs_it_for_a_while() {
-        assert_eq!(after([0, 500, 1000]), (500, false));
-        assert_eq!(after([1050, 1000]), (340, false));
-        assert_eq!(after([1200, 900, 1000]), (MIN_LOG_BYTES / MB, true));
-        assert_eq!(after([1200, 900].into_iter().chain([1000; SAMPLES])), (500, false));
     }
 }

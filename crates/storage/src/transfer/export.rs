@@ -3,13 +3,14 @@
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::ops::ControlFlow;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quorate_protocol::{GroupId, Page};
 use serde::{Deserialize, Serialize};
 
-use super::page::{self, Packer};
+use super::page::{self, Format, Packer};
 use super::patch;
 use crate::engine::layout;
 use crate::engine::reader::Reach;
@@ -18,6 +19,7 @@ use crate::parts::Parts;
 use crate::{Result, View};
 
 pub const PAGE_BYTES: usize = 1 << 20;
+const LEAST_ZSTD_BYTES: usize = 16 << 10;
 /// Each holds a view. There is room for all that four peers have in their catch-up windows, so
 /// that transfers which take turns cannot push each other out.
 const MAX_EXPORTS: usize = 4 * 8192;
@@ -82,7 +84,9 @@ impl Exports {
             let next = next.map(|row| layout::encode(&(Bookmark { row: &row, ..start }, last_bytes)));
             Ok((page::checksum(&plain), next.map(Bytes::from)))
         })?;
-        let rows = page::close(&plain, checksum);
+        // A small page gains a few bytes, for several times the CPU.
+        let is_zstd = plain.len() >= LEAST_ZSTD_BYTES && parts.sends_zstd.load(Relaxed);
+        let rows = page::close(&plain, checksum, if is_zstd { Format::Zstd } else { Format::Lz4 });
         let head = view.head();
         if next.is_some() {
             self.pin(start.export, view, position);

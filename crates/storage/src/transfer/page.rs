@@ -1,4 +1,4 @@
-//! What [`Page::rows`](quorate_protocol::Page::rows) holds: a format, a length, a checksum and an LZ4 block.
+//! What [`Page::rows`](quorate_protocol::Page::rows) holds: a format, a length, a checksum and the compressed rows.
 //!
 //! Rows repeat their keys and their text compresses, so a small group packs to about the size of the
 //! entries that it stands in for.
@@ -9,9 +9,17 @@ use quorate_protocol::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::engine::layout::{self, State};
+use crate::zstd;
 
-/// The format of a page. Old logs hold pages, so this does not follow the version of the store.
-const FORMAT: u32 = 11;
+/// The format of a page, as its first byte. Old logs hold pages, so this does not follow the version of the store.
+#[derive(Clone, Copy)]
+pub enum Format {
+    /// Every release reads it, and it is the quicker to make. So it is also that of pages which stay on their node.
+    Lz4 = 11,
+    /// Mail takes a third less. It needs version 14.
+    Zstd = 14,
+}
+
 /// Far more than a page holds. It keeps a spoiled length from taking all memory.
 const MAX_BYTES: usize = 64 << 20;
 
@@ -31,7 +39,7 @@ impl<'a> Content<'a> {
 
     pub fn pack(&self) -> Bytes {
         let plain = layout::encode(self);
-        close(&plain, checksum(&plain))
+        close(&plain, checksum(&plain), Format::Lz4)
     }
 
     /// The rows are borrowed from `buffer`.
@@ -83,16 +91,25 @@ pub fn checksum(plain: &[u8]) -> u64 {
 }
 
 /// Compresses bytes that have that checksum.
-pub fn close(plain: &[u8], checksum: u64) -> Bytes {
-    let header = (FORMAT, plain.len(), checksum.to_le_bytes());
-    [layout::encode(&header), lz4_flex::block::compress(plain)].concat().into()
+pub fn close(plain: &[u8], checksum: u64, format: Format) -> Bytes {
+    let header = (format as u32, plain.len(), checksum.to_le_bytes());
+    let block = match format {
+        Format::Lz4 => lz4_flex::block::compress(plain),
+        Format::Zstd => zstd::compress(plain),
+    };
+    [layout::encode(&header), block].concat().into()
 }
 
 /// The bytes that were given to [`close`], unless they have changed.
 pub fn open(packed: &[u8]) -> Option<Vec<u8>> {
-    let ((FORMAT, length @ ..=MAX_BYTES, checksum), block) = postcard::take_from_bytes(packed).ok()? else {
+    let ((format, length @ ..=MAX_BYTES, checksum), block) =
+        postcard::take_from_bytes::<(u32, _, _)>(packed).ok()?
+    else {
         return None;
     };
-    let plain = lz4_flex::block::decompress(block, length).ok()?;
+    let plain = match [Format::Lz4, Format::Zstd].into_iter().find(|&it| it as u32 == format)? {
+        Format::Lz4 => lz4_flex::block::decompress(block, length).ok()?,
+        Format::Zstd => zstd::decompress(block, length)?,
+    };
     (layout::chain(0, &plain) == u64::from_le_bytes(checksum)).then_some(plain)
 }

@@ -178,7 +178,7 @@ pub fn complete(view: &View, outline: &[u8], patch: &Page) -> Result<Option<Page
     });
     // The sender's checksum goes on covering the rows, so a bit that flips here fails the install.
     let is_whole = filled.is_some() && page::checksum(&whole) == checksum && page::is_header(header, &whole);
-    Ok(is_whole.then(|| Page { rows: page::close(&whole, checksum), ..patch.clone() }))
+    Ok(is_whole.then(|| Page { rows: page::close(&whole, checksum, page::Format::Lz4), ..patch.clone() }))
 }
 
 /// Does for a patch's own rows what [`validate_page`](super::validate_page) does for a page.

@@ -148,6 +148,11 @@ impl SegmentLog {
         self.list.read().keys().next().copied().unwrap_or(0)
     }
 
+    /// The oldest segment, if no restart needs it.
+    pub fn oldest(&self) -> Option<Segment> {
+        self.list.read().values().next().filter(|segment| segment.is_old).cloned()
+    }
+
     /// The position after the last segment.
     pub fn end(&self) -> u64 {
         self.list.read().last_key_value().map_or(0, |(_, segment)| segment.end)

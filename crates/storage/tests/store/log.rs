@@ -1,10 +1,11 @@
 //! The log of applied entries gives the right entry or none.
 
 use std::fs;
+use std::time::Duration;
 
 use quorate_protocol::{Disk, Entry, Slot};
 
-use crate::fixture::{CRAMPED, Fixture, delivery, eventually, files, group, head};
+use crate::fixture::{CRAMPED, Fixture, deletion, delivery, eventually, files, group, head};
 
 /// Applies entries to two users in turn, and returns the first user's.
 fn fill(disk: &Fixture, count: usize) -> Vec<Entry> {
@@ -143,4 +144,71 @@ fn the_log_is_kept_from_where_the_backup_needs_it() {
         }
         !needed.store.keeps_log_for_backup()
     });
+}
+
+/// Bug 3068. The entities are overwritten, so the log has many times the data.
+#[test]
+fn the_log_has_all_of_the_history_while_the_disk_has_room() {
+    let [with_history, without] = [(); 2].map(|()| Fixture::new());
+    with_history.store.keep_history(Duration::from_secs(3600));
+    let entries = [&with_history, &without].map(|disk| {
+        disk.store.set_log_needed(Default::default(), false);
+        fill(disk, 10)
+    });
+    let mut seqs = 1..;
+    eventually("the log that no read needs has been trimmed long ago", || {
+        for disk in [&with_history, &without].repeat(4) {
+            disk.apply(2, delivery(2, 1, 500_000));
+            disk.write(seqs.next().unwrap(), Vec::new());
+        }
+        found(&without, &entries[1]) == 0 && without.store.load(group(2)).unwrap().head.applied > Slot(200)
+    });
+    assert_eq!(found(&with_history, &entries[0]), 10);
+}
+
+/// Whether any file of the log has the bytes of this entry, which do not compress.
+fn is_in_the_log(disk: &Fixture, entry: &Entry) -> bool {
+    let marker = &entry.txns[0].body[500..540];
+    let has_marker = |bytes: Vec<u8>| bytes.windows(marker.len()).any(|it| it == marker);
+    // A segment may be renamed meanwhile, and a file that has gone proves nothing.
+    let segments = || ["log", "old"].map(|it| files(disk.path(), it)).concat();
+    let listed = segments();
+    listed.iter().any(|file| fs::read(file).map_or(true, has_marker)) || listed != segments()
+}
+
+/// Bug 5232. The first markers go into segments that are used again, and the last into one that nothing fills.
+#[test]
+fn what_is_deleted_leaves_the_log_of_an_idle_store_unless_a_peer_or_the_backup_needs_it() {
+    let [free, for_peer, for_backup] = [(); 3].map(|()| Fixture::new());
+    for_backup.store.keep_log_for_backup(Some(0));
+    let markers = [(&for_peer, true), (&for_backup, false), (&free, false)].map(|(disk, is_needed)| {
+        disk.store.set_log_needed(Default::default(), is_needed);
+        let markers = Vec::from_iter((1..=20).map(|message| delivery(1, message, 100_000)));
+        for (marker, message) in markers.iter().zip(1..) {
+            disk.apply(1, marker.clone());
+            disk.apply(1, deletion(1, message));
+            disk.write(message as u64, Vec::new());
+        }
+        assert!(is_in_the_log(disk, &markers[19]));
+        disk.store.erase_within(Duration::from_secs(4));
+        markers
+    });
+    let is_erased = |disk, markers: &[_]| markers.iter().all(|it| !is_in_the_log(disk, it));
+    eventually("the log is erased", || is_erased(&free, &markers[2]));
+    for (disk, markers, why) in [(&for_peer, &markers[0], "a peer"), (&for_backup, &markers[1], "the backup")]
+    {
+        eventually("it says what it waits for", || {
+            disk.store.erasure_held_up().is_some_and(|it| it.contains(why))
+        });
+        assert!(markers.iter().all(|it| is_in_the_log(disk, it)));
+    }
+
+    for_peer.store.set_log_needed(Default::default(), false);
+    for_backup.store.keep_log_for_backup(None);
+    for (disk, markers) in [&for_peer, &for_backup].into_iter().zip(&markers) {
+        eventually("its log is erased too", || {
+            is_erased(disk, markers) && disk.store.erasure_held_up().is_none()
+        });
+    }
+    assert_eq!(free.reopen().store.load(group(1)).unwrap().head.applied, Slot(40));
 }
