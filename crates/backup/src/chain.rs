@@ -23,8 +23,9 @@ use crate::{Backup, Error, MAX_SKEW_MICROS, Result, TallyFile};
 
 /// A file is made in memory, because only a single request can create it on condition that it is absent.
 const MAX_FILE_BYTES: usize = 32 << 20;
-/// Reading any group reads the index of each increment since a base. This many are about a day's.
-const MAX_LATER_FILES: u64 = 8192;
+/// Reading any group reads the index of each increment since a base. This many are a little over a week's, so that with the default
+/// retention a shard is copied no more often than expiry needs. `journal/storage/a-backup-of-two-bases.md` has the other designs.
+const MAX_LATER_FILES: u64 = 65_536;
 /// Entries of up to this much are not worth a new base, however small the shard is.
 const MIN_LATER_BYTES: u64 = 64 << 20;
 
@@ -44,6 +45,7 @@ pub struct Chain {
     running: u64,
     /// Why the next increment will be a break.
     damage: Option<Error>,
+    is_zstd: bool,
 }
 
 impl Chain {
@@ -68,6 +70,7 @@ impl Chain {
             footnote,
             running: 0,
             damage: None,
+            is_zstd: false,
         };
         match (end > 0).then(|| chain.read_indexes(&sizes)) {
             Some(Ok(())) => {}
@@ -113,6 +116,11 @@ impl Chain {
         self.tips.clear();
         self.begin_sweep(true);
         Ok(())
+    }
+
+    /// Says whether the cluster's version lets further increments be compressed with zstd.
+    pub fn set_zstd(&mut self, is_allowed: bool) {
+        self.is_zstd = is_allowed;
     }
 
     /// Why the chain cannot be continued. A draft then makes a break, which leaves a gap until its sweep has ended.
@@ -257,7 +265,7 @@ impl Chain {
     }
 
     fn next_file(&self) -> Filling {
-        Filling::new(self.backup.seal(&increment::name(self.shard, self.end + 1)))
+        Filling::new(self.backup.seal(&increment::name(self.shard, self.end + 1)), self.is_zstd)
     }
 
     fn put(&mut self, file: Filling) -> Result<()> {
@@ -452,7 +460,8 @@ impl Draft<'_> {
 
     fn put(&mut self) -> Result<()> {
         let name = increment::name(self.chain.shard, self.chain.end + 2);
-        self.chain.put(std::mem::replace(&mut self.file, Filling::new(self.chain.backup.seal(&name))))
+        let next = Filling::new(self.chain.backup.seal(&name), self.chain.is_zstd);
+        self.chain.put(std::mem::replace(&mut self.file, next))
     }
 
     /// Says that the sweep has saved every group before `next`, or with `None` all.

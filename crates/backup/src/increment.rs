@@ -6,6 +6,7 @@ use std::ops::{Range, RangeInclusive};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use quorate_protocol::{Digest, GroupId, Shard, Slot};
+use quorate_storage::zstd;
 
 use crate::format::{Appended, Footnote, Index, Listing, Piece};
 use crate::link::block_on;
@@ -14,6 +15,10 @@ use crate::{Backup, Error, Result};
 
 /// Reading one group reads a block of each increment that has it.
 pub const BLOCK_BYTES: usize = 128 << 10;
+/// A restore holds one block of entries from each increment since its base, so those are smaller.
+const RUN_BLOCK_BYTES: usize = 32 << 10;
+/// Far more than a block holds. It keeps a wrong length from taking all memory.
+const MAX_BLOCK_BYTES: usize = 1 << 30;
 /// Most indexes are shorter, and so take one request.
 const FIRST_READ_BYTES: u64 = 32 << 10;
 const READS_AT_ONCE: usize = 32;
@@ -34,6 +39,7 @@ fn part(id: u64, block: usize) -> u64 {
 /// An increment while it is filled.
 pub struct Filling {
     seal: Seal,
+    is_zstd: bool,
     pub id: u64,
     open: Vec<u8>,
     blocks: Vec<Bytes>,
@@ -43,9 +49,10 @@ pub struct Filling {
 }
 
 impl Filling {
-    pub fn new(seal: Seal) -> Filling {
+    pub fn new(seal: Seal, is_zstd: bool) -> Filling {
         Filling {
             seal,
+            is_zstd,
             id: rand::random(),
             open: Vec::new(),
             blocks: Vec::new(),
@@ -62,14 +69,17 @@ impl Filling {
         self.listings.push(Listing { group, block, tip });
         postcard::to_io(&(group, piece), &mut self.open).expect("a piece is plain data");
         self.bytes += self.open.len() - before;
-        if self.open.len() >= BLOCK_BYTES {
+        if self.open.len() >= if matches!(piece, Piece::Run { .. }) { RUN_BLOCK_BYTES } else { BLOCK_BYTES } {
             self.close_block();
         }
     }
 
     fn close_block(&mut self) {
         if !self.open.is_empty() {
-            let packed = lz4_flex::block::compress_prepend_size(&self.open);
+            let packed = match self.is_zstd {
+                true => zstd::compress(&self.open),
+                false => lz4_flex::block::compress_prepend_size(&self.open),
+            };
             self.blocks.push(self.seal.close(part(self.id, self.blocks.len()), packed).into());
             self.open.clear();
         }
@@ -80,7 +90,11 @@ impl Filling {
         self.close_block();
         (index.chapter.id, index.listings) = (self.id, self.listings);
         index.blocks = self.blocks.iter().map(|block| block.len() as u32).collect();
-        [self.seal.begin(&(index, Some(newest), footnote)).into()].into_iter().chain(self.blocks).collect()
+        let format = if self.is_zstd { seal::ZSTD_FORMAT } else { seal::FORMAT };
+        [self.seal.begin_as(format, &(index, Some(newest), footnote)).into()]
+            .into_iter()
+            .chain(self.blocks)
+            .collect()
     }
 }
 
@@ -181,7 +195,11 @@ impl Increment {
     pub fn decode(&self, backup: &Backup, block: u32, sealed: &[u8]) -> Result<Vec<(GroupId, Piece)>> {
         let damaged = |problem| backup.bucket.unreadable(&self.name, problem);
         let packed = backup.seal(&self.name).open(part(self.index.chapter.id, block as usize), sealed);
-        let plain = packed.and_then(|packed| lz4_flex::block::decompress_size_prepended(&packed).ok());
+        // No seal covers a file's format, so the block itself decides. As the length of an LZ4 block, zstd's first bytes would mean 4 GB.
+        let plain = packed.and_then(|packed| match zstd::is_frame(&packed) {
+            true => zstd::decompress(&packed, MAX_BLOCK_BYTES),
+            false => lz4_flex::block::decompress_size_prepended(&packed).ok(),
+        });
         let plain = plain.ok_or_else(|| damaged(seal::BROKEN))?;
         let (mut rest, mut pieces) = (&plain[..], Vec::new());
         while !rest.is_empty() {

@@ -15,6 +15,9 @@ use crate::{Backup, Error, Location, Origin, Restored, Result, show_time};
 
 /// The ids of the cluster's own groups begin so. No key hashes to such an id.
 const OWN_GROUPS: &[u8] = b"quorate ";
+/// A shard is read in one more slice for each so many of its files, which are about two days'. Each slice reads the indexes again.
+const FILES_FOR_A_SLICE: u64 = 16_384;
+const MAX_SLICES: u64 = 16;
 
 /// What to read of a backup. It gives the same groups for ever, however the backup grows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -171,8 +174,16 @@ impl Point {
             touched.for_each(|shard| wanted.entry(Shard(shard)).or_default().push(range));
         }
         in_parallel(wanted.keys().copied().filter(|&shard| !finished(shard)), threads, |shard| {
-            for stretch in self.stretches(backup, shard, &wanted[&shard])? {
-                stretch.rebuild(backup, take)?;
+            for slice in self.slices(backup, shard)? {
+                let within = wanted[&shard]
+                    .iter()
+                    .map(|it| *it.start().max(slice.start())..=*it.end().min(slice.end()));
+                let within = Vec::from_iter(within.filter(|it| !it.is_empty()));
+                if !within.is_empty() {
+                    self.stretches(backup, shard, &within)?
+                        .iter()
+                        .try_for_each(|it| it.rebuild(backup, take))?;
+                }
             }
             finish(shard, wanted.len())
         })
@@ -187,7 +198,9 @@ impl Point {
 
     /// A running backup deletes the files that expire. If it has meanwhile, the shard is verified as it is by then.
     fn verify_shard(&self, backup: &Backup, shard: Shard) -> Result<Survey> {
-        let verdict = Stretch::find(backup, shard, self.ends[&shard.0], None, &|_| true).and_then(|all| {
+        let verdict = self.slices(backup, shard)?.into_iter().try_fold(Survey::default(), |_, slice| {
+            let all =
+                Stretch::find(backup, shard, self.ends[&shard.0], None, &|group| slice.contains(&group))?;
             // The backup's end must not lie behind a break.
             self.stretches(backup, shard, &[])?;
             all.rebuild(backup, &|_| Ok(())).map(|()| all.survey)
@@ -207,16 +220,28 @@ impl Point {
         verdict
     }
 
+    /// The ranges in which a shard is read, one after another. A reader holds what all increments list of its range.
+    fn slices(&self, backup: &Backup, shard: Shard) -> Result<Vec<RangeInclusive<GroupId>>> {
+        let files = match self.ends[&shard.0] {
+            ..=FILES_FOR_A_SLICE => 0,
+            _ => backup.bucket.list(&increment::folder(shard))?.len() as u64,
+        };
+        Ok(slices(
+            shard.bounds(backup.label().shards),
+            files.div_ceil(FILES_FOR_A_SLICE).clamp(1, MAX_SLICES),
+        ))
+    }
+
     /// What gives the groups of a shard in these ranges.
     fn stretches(
         &self,
         backup: &Backup,
         shard: Shard,
-        ranges: &[&RangeInclusive<GroupId>],
+        ranges: &[RangeInclusive<GroupId>],
     ) -> Result<Vec<Stretch>> {
         let (first, last) = shard.bounds(backup.label().shards);
-        let own = (may_have_own(&(first..=last)) && ranges.iter().copied().any(may_have_own))
-            .then_some((true, LATEST));
+        let own =
+            (may_have_own(&(first..=last)) && ranges.iter().any(may_have_own)).then_some((true, LATEST));
         let find = |(are_own, times)| {
             let is_wanted = |group| is_own(group) == are_own && ranges.iter().any(|it| it.contains(&group));
             Stretch::find(backup, shard, self.ends[&shard.0], Some(times), &is_wanted)
@@ -227,6 +252,14 @@ impl Point {
             .map(find)
             .collect()
     }
+}
+
+/// So many ranges of about one size, which together are that from `first` to `last`.
+fn slices((first, last): (GroupId, GroupId), count: u64) -> Vec<RangeInclusive<GroupId>> {
+    let ([first, last], count) = ([first, last].map(|id| u128::from_be_bytes(id.0)), u128::from(count));
+    let (step, id) = ((last - first) / count, |number: u128| GroupId(number.to_be_bytes()));
+    let end = |slice| if slice + 1 == count { last } else { first + (slice + 1) * step - 1 };
+    (0..count).map(|slice| id(first + slice * step)..=id(end(slice))).collect()
 }
 
 fn is_own(group: GroupId) -> bool {
@@ -270,4 +303,21 @@ fn in_parallel(
         }
     });
     shared.into_inner().expect("no thread panics").1
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slices_cover_their_shard_and_do_not_overlap() {
+        for (bounds, count) in [(Shard(0).bounds(1), 1), (Shard(0).bounds(1), 16), (Shard(6).bounds(7), 3)] {
+            let (all, number) = (slices(bounds, count), |id: &GroupId| u128::from_be_bytes(id.0));
+            assert_eq!(
+                (all.len() as u64, *all[0].start(), *all[all.len() - 1].end()),
+                (count, bounds.0, bounds.1)
+            );
+            assert!(all.windows(2).all(|pair| number(pair[0].end()) + 1 == number(pair[1].start())));
+        }
+    }
 }

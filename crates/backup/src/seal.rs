@@ -10,6 +10,8 @@ use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 const MAGIC: &[u8] = b"quorate backup\n";
 /// The format of the files, and of the map's sections.
 pub const FORMAT: u8 = 1;
+/// That of an increment whose blocks are compressed with zstd, and not with LZ4. It needs version 14.
+pub const ZSTD_FORMAT: u8 = 2;
 /// The bytes before a file's first part.
 pub const PREAMBLE_BYTES: usize = MAGIC.len() + 5;
 /// What is said of a file whose seal is broken.
@@ -63,9 +65,14 @@ impl Seal {
 
     /// The beginning of a file whose first part is this value.
     pub fn begin(&self, value: &impl serde::Serialize) -> Vec<u8> {
+        self.begin_as(FORMAT, value)
+    }
+
+    /// The same in any format.
+    pub fn begin_as(&self, format: u8, value: &impl serde::Serialize) -> Vec<u8> {
         let part = self.close(0, postcard::to_stdvec(value).expect("it is plain data"));
         let length = u32::try_from(part.len()).expect("an index is far below 4 GB");
-        [MAGIC, &[FORMAT], &length.to_le_bytes(), &part].concat()
+        [MAGIC, &[format], &length.to_le_bytes(), &part].concat()
     }
 
     /// The value in the first part of a file, which `bytes` must hold whole.
@@ -78,8 +85,10 @@ impl Seal {
 /// Where the first part ends, in a file that begins with these bytes.
 pub fn end_of_first_part(bytes: &[u8]) -> Result<usize, &'static str> {
     match bytes.strip_prefix(MAGIC) {
-        Some(&[FORMAT, a, b, c, d, ..]) => Ok(PREAMBLE_BYTES + u32::from_le_bytes([a, b, c, d]) as usize),
-        Some([format, ..]) if *format > FORMAT => Err(NEWER),
+        Some(&[FORMAT | ZSTD_FORMAT, a, b, c, d, ..]) => {
+            Ok(PREAMBLE_BYTES + u32::from_le_bytes([a, b, c, d]) as usize)
+        }
+        Some([format, ..]) if *format > ZSTD_FORMAT => Err(NEWER),
         _ => Err("is damaged, or was not written by Quorate"),
     }
 }

@@ -1,6 +1,7 @@
 //! A store that is filled by hand, its backup in a folder, and a model of every state that it has had.
 
 mod faults;
+mod size;
 mod world;
 
 use std::fs;

@@ -39,6 +39,8 @@ pub struct World {
     pub ahead: u64,
     /// Whether rounds close the true time, as they do from version 13.
     pub closes: bool,
+    /// Whether the cluster is at version 14.
+    pub is_zstd: bool,
     log: Vec<(u64, GroupId, Txn)>,
 }
 
@@ -46,6 +48,13 @@ fn new_store() -> Store {
     Store::open(Path::new(NOWHERE), &Options { shards: SHARDS, partitions: 1, cache_bytes: 16 << 20 })
         .unwrap()
         .0
+}
+
+fn new_backup(key: Option<&[u8]>) -> (TempDir, Location, Arc<Backup>) {
+    let dir = TempDir::new().unwrap();
+    let location = Location::new(&format!("file://{}", dir.path().display()), key).unwrap();
+    let backup = Arc::new(Backup::open_or_begin(&location, 1, "test", SHARDS).unwrap());
+    (dir, location, backup)
 }
 
 fn key(user: i64, message: Option<i64>) -> pb::Key {
@@ -60,9 +69,7 @@ fn value(value: ValueType) -> pb::Value {
 
 impl World {
     pub fn new(seed: u64, key: Option<&[u8]>) -> World {
-        let dir = TempDir::new().unwrap();
-        let location = Location::new(&format!("file://{}", dir.path().display()), key).unwrap();
-        let backup = Arc::new(Backup::open_or_begin(&location, 1, "test", SHARDS).unwrap());
+        let (dir, location, backup) = new_backup(key);
         let (rng, chains, log) = (fastrand::Rng::with_seed(seed), BTreeMap::new(), Vec::new());
         World {
             rng,
@@ -74,8 +81,15 @@ impl World {
             now: 1000,
             ahead: 0,
             closes: false,
+            is_zstd: true,
             log,
         }
+    }
+
+    /// A new key needs a new folder. The old one is deleted.
+    pub fn change_key(&mut self, key: &[u8]) {
+        (self.dir, self.location, self.backup) = new_backup(Some(key));
+        self.forget_chains();
     }
 
     pub fn folder(&self) -> &Path {
@@ -93,10 +107,15 @@ impl World {
 
     /// Gives the first user a message that fills a block, of which the model knows nothing. Returns that group.
     pub fn write_large(&mut self, message: i64) -> GroupId {
-        let body = ValueType::BlobValue(std::iter::repeat_with(|| self.rng.u8(..)).take(140_000).collect());
+        let body = std::iter::repeat_with(|| self.rng.u8(..)).take(140_000).collect();
+        self.deliver(1, message, body)
+    }
+
+    /// The same for any user and any body.
+    pub fn deliver(&mut self, user: i64, message: i64, body: Bytes) -> GroupId {
         let entity = pb::Entity {
-            key: Some(key(1, Some(message))),
-            properties: [("body".into(), value(body))].into(),
+            key: Some(key(user, Some(message))),
+            properties: [("body".into(), value(ValueType::BlobValue(body)))].into(),
         };
         let upsert = pb::Mutation { operation: Some(Operation::Upsert(entity)), ..Default::default() };
         let mutation = Mutation::new(Scope::new("p", "").unwrap(), upsert, || 0).unwrap();
@@ -255,6 +274,7 @@ impl World {
     }
 
     pub fn round_of(&self, chain: &mut Chain, shard: Shard, horizon: u64) -> Result<()> {
+        chain.set_zstd(self.is_zstd);
         // The running time is the true one, and the horizon goes by the clock.
         chain.tidy(horizon, horizon.saturating_sub(self.ahead)..self.now)?;
         let (mut draft, groups) = (chain.draft(0, self.now + self.ahead)?, self.groups(shard));

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use quorate_backup::{Appended, Chain, Draft, Error, KeyFingerprint, Result, Saving, Settings, TallyFile};
 use quorate_cluster::{ClusterMap, SYSTEM_GROUP};
+use quorate_protocol::version::Feature;
 use quorate_protocol::{AcceptorState, Disk, GroupId, NodeId, Shard};
 use quorate_storage::{Reach, View};
 use quorate_worker::{AttemptError, Worker};
@@ -199,7 +200,8 @@ impl Backups {
 
         let kept = followed.chain.take().filter(|(settings, ..)| *settings == ask.settings);
         let (store, retention) = (node.store().clone(), ask.settings.retention_s.saturating_mul(1_000_000));
-        let plausible = self.last_plausible_time();
+        let (plausible, is_zstd) =
+            (self.last_plausible_time(), node.map().allows(Feature::ZstdPagesAndBackups));
         let thread = self.round_threads.acquire().await;
         let loading = self.with_backup(&ask.settings, move |backup, _| {
             // A gap must not seem to begin before a time that somebody else has been promised.
@@ -217,6 +219,7 @@ impl Backups {
                     (Chain::load(backup, shard, least_end)?, BTreeSet::new())
                 }
             };
+            chain.set_zstd(is_zstd);
             // A round under a wrong date may have ended before any tally told of it.
             if is_set_back.0 || chain.time() > plausible {
                 chain.set_back(covered);
