@@ -125,11 +125,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanize }}B free, which is under a quarter or will be gone within a day."
       - alert: QuorateDiskIsNearlyFull
-        expr: quorate_disk_free_bytes < 0.05 * quorate_disk_size_bytes
+        expr: quorate_disk_free_bytes < 0.1 * quorate_disk_size_bytes
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} has only {{ $value | humanize }}B free. With a full disk it stops voting, and other regions have the same data."
+          summary: "{{ $labels.instance }} has only {{ $value | humanize }}B free. Other regions have the same data, and nearly full shards refuse commits that add to it."
       - alert: QuorateStoreIsKept
         expr: quorate_kept_stores > 0
         labels: { severity: warning }

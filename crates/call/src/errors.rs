@@ -71,6 +71,13 @@ pub fn table_full() -> Status {
     )
 }
 
+/// The error of a commit that adds data to a shard whose disks are nearly full.
+pub fn no_room(why: String) -> Status {
+    Status::unavailable(format!(
+        "{why}. This call did nothing. Reads and deletes go on. Try again once data has been deleted, or disks have been added."
+    ))
+}
+
 pub fn bad_handle(why: BadHandle) -> Status {
     match why {
         BadHandle::Malformed => Status::invalid_argument(

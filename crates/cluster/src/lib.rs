@@ -19,6 +19,8 @@ mod map;
 mod model;
 mod moves;
 mod placement;
+mod refill;
+mod room;
 mod salvage;
 pub mod testing;
 
@@ -31,4 +33,5 @@ pub use directory::Directory;
 pub use epoch::{Epoch, Epochs, MapVersion};
 pub use map::{ClusterMap, ID_COUNTER_GROUP, Member, ONE_NODE_ONLY, Place, Role, SYSTEM_GROUP, first_holder};
 pub use moves::{Step, has_been_succeeded};
+pub use room::{DiskUse, Fullness, Room};
 pub use salvage::{Damage, LostShard};

@@ -8,7 +8,7 @@
 
 use quorate_protocol::{Mandate, NodeId, PerRegion, RegionId, ReplicaState, ReplicaStatus, Shard};
 
-use crate::{ClusterMap, Role};
+use crate::{ClusterMap, Fullness, Role};
 
 /// What a node should do next about one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -167,8 +167,28 @@ impl ClusterMap {
                 }
             }
         };
-        let wanted = self.shards().filter(|&shard| self.place(shard, me.region).wanted == me.number);
-        wanted.filter(may_claim).collect()
+        let fullness = self.room().of(me);
+        self.awaited_by(me)
+            .filter(|&shard| self.has_room_for(shard, me, fullness))
+            .filter(may_claim)
+            .collect()
+    }
+
+    /// How many shards a node is to get, and does not claim because of how full its disk is.
+    pub fn shards_without_room(&self, me: NodeId) -> usize {
+        let fullness = self.room().of(me);
+        self.awaited_by(me).filter(|&shard| !self.has_room_for(shard, me, fullness)).count()
+    }
+
+    fn awaited_by(&self, me: NodeId) -> impl Iterator<Item = Shard> {
+        self.shards().filter(move |&shard| self.place(shard, me.region).wanted == me.number)
+    }
+
+    fn has_room_for(&self, shard: Shard, me: NodeId, fullness: Fullness) -> bool {
+        let place = self.place(shard, me.region);
+        let lacks_a_replica = self.is_gone(NodeId { number: place.rightful(), ..me });
+        [place.holder, place.rightful()].contains(&me.number)
+            || fullness < if lacks_a_replica { Fullness::Full } else { Fullness::Filling }
     }
 }
 

@@ -86,7 +86,7 @@ pub struct Config {
     pub max_requests: Option<usize>,
     /// The memory that ordinary calls may hold, and as much again for large ones. By default that follows the memory.
     pub max_request_mib: Option<usize>,
-    /// How long a node may be silent before its shards are rebuilt on others. Zero stands for ever.
+    /// How long a node may be silent, or take to refill a lost disk, before its shards are rebuilt on others. Zero stands for ever.
     #[serde(default = "number::<1800>")]
     pub rebuild_after_s: usize,
     /// See [`Config::stop_notice`].
@@ -100,6 +100,10 @@ pub struct Config {
     /// For how long earlier states are kept for reads with a `read_time`, up to an hour. Zero turns that off.
     #[serde(default = "number::<3600>")]
     pub history_s: usize,
+    /// The share of the disk that is kept for deleting, up to 50. Commits that add data are refused once less is free. With zero none
+    /// is refused, and a full disk stops voting.
+    #[serde(default = "number::<10>")]
+    pub disk_reserve_percent: usize,
     /// The number of workers. See [`Config::worker_count`].
     #[serde(alias = "threads")]
     pub workers: Option<usize>,
@@ -442,6 +446,9 @@ impl Config {
         ];
         if let Some((field, _, most)) = sizes.iter().find(|(_, size, most)| !(1..=*most).contains(size)) {
             return Err(format!("`{field}` must be from 1 to {most}"));
+        }
+        if self.disk_reserve_percent > 50 {
+            return Err("`disk_reserve_percent` must be from 0 to 50".into());
         }
         match self.cluster.founders.iter().find(|founder| founder.name == self.name) {
             Some(founder) if founder.region != self.region => Err(format!(

@@ -66,6 +66,7 @@ impl Call<'_> {
             .errand_sends_mutations()
             .unwrap_or_else(|| self.handle.is_none_or(|handle| self.is_open(handle)))
         {
+            self.node.membership().check_room(&mutations).map_err(errors::no_room)?;
             // A gateway's copy must keep most of its short life for the log. The gateway sends another if the wait is longer.
             let left = || self.deadline.saturating_duration_since(Instant::now());
             let until = self.caller.errand().map_or(self.deadline, |_| self.deadline - left() * 2 / 3);

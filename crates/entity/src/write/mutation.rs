@@ -303,6 +303,11 @@ impl Mutation {
         layout::is_letter(&self.change.row)
     }
 
+    /// Whether it is a delete.
+    pub fn deletes(&self) -> bool {
+        self.change.verb == Verb::Delete
+    }
+
     /// Whether it orders the erasure of its group.
     pub fn erases(&self) -> bool {
         layout::is_erasure(&self.change.row)

@@ -25,6 +25,8 @@ mod outdated;
 mod presumption;
 mod provenance;
 mod readiness;
+mod refill;
+mod room;
 mod salvage;
 mod standby;
 mod system;
@@ -139,6 +141,8 @@ impl Membership {
         tokio::spawn(membership.clone().await_first_service());
         tokio::spawn(membership.clone().settle_presumption());
         tokio::spawn(membership.clone().gossip());
+        tokio::spawn(membership.clone().report_room());
+        tokio::spawn(membership.clone().refill_with_the_region());
         tokio::spawn(membership.clone().seek_readings());
         tokio::spawn(membership.clone().delete_kept_stores_when_recovered());
         tokio::spawn(membership.clone().keep_addresses());

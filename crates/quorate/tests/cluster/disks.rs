@@ -123,7 +123,12 @@ fn times_full(rig: &Rig, region: Region) -> usize {
 #[ignore = "mounts file systems: run it under `unshare --map-root-user --mount`"]
 async fn a_disk_fills_in_every_region_at_once() {
     let rounds: u64 = std::env::var("QUORATE_FULL_DISK_ROUNDS").map_or(2, |rounds| rounds.parse().unwrap());
-    let rig = Rig::with_few_shards().await;
+    // With a reserve, the nodes would refuse the writes that are to use up the last byte.
+    let rig = Rig::start_with(|it| {
+        it.shards = Some(crate::operator::SHARDS.into());
+        it.settings.push("disk_reserve_percent=0".into());
+    })
+    .await;
     for region in Region::ALL {
         let (data, copy) = (&rig.node(region).data, &rig.demo.dir().join("copy"));
         kill(&rig, region).await;

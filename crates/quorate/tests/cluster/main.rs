@@ -49,6 +49,7 @@ mod released;
 mod restoring;
 mod retiring;
 mod rig;
+mod room;
 mod salvage;
 mod scans;
 mod serve;

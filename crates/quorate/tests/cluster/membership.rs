@@ -12,6 +12,8 @@ use quorate_lab::{Fault, Region};
 use quorate_node::{Config, Progress, Role};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
+use crate::client::pb::read_options::{ConsistencyType, ReadConsistency};
+use crate::client::{Client, key, put_noise};
 use crate::load::Load;
 use crate::operator::SHARDS;
 use crate::recovery::cut_power;
@@ -116,6 +118,40 @@ async fn a_silent_node_is_rebuilt_by_itself_and_does_no_harm_when_it_wakes() {
     rig.cluster("add us-west-2");
     assert_eq!(share(&rig.settles().await, "us-west-2"), (Role::Active, (SHARDS / 2).into()));
     load.finish(&rig).await;
+}
+
+/// Each node fetches so slowly that the wiped one alone would need half a minute.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_is_slow_to_refill_is_rebuilt_by_its_region_and_takes_its_share_again() {
+    const GROUPS: i64 = 120;
+    let rig = Rig::start_with(|it| {
+        (it.regions, it.nodes_per_region, it.shards, it.partitions) = (Some(3), Some(6), Some(30), Some(1));
+        it.settings =
+            ["workers=1", "cache_mib=16", "rebuild_after_s=8", "catch_up_mbit=1"].map(Into::into).into();
+    })
+    .await;
+    let (wiped, client) = (&rig.nodes[0], Client::new(&rig.nodes[1].endpoint));
+    let part = |group| put_noise(group, 1, 200_000);
+    for group in 1..=GROUPS {
+        eventually("it commits", async || client.commit(None, vec![part(group)]).await.is_ok()).await;
+    }
+    rig.cluster("rebalance");
+    rig.inject(Fault::Wipe { node: wiped.name.clone() }).await;
+    rig.inject(Fault::Start { node: wiped.name.clone() }).await;
+    let has_logged = |words: &str| std::fs::read_to_string(&wiped.log).unwrap().contains(words);
+    eventually("it leaves its shards to its region", async || has_logged("its region rebuilds its shards"))
+        .await;
+    eventually("they have all their copies", async || has_logged("have all their copies again")).await;
+    for shards in 1..=5 {
+        eventually("its shards return", async || share(&rig.cluster("list"), &wiped.name).1 >= shards).await;
+    }
+    assert_eq!(share(&rig.settles().await, &wiped.name), (Role::Active, 5));
+    let client = Client::new(&wiped.endpoint);
+    for group in 1..=GROUPS {
+        let strong = ConsistencyType::ReadConsistency(ReadConsistency::Strong.into());
+        assert_eq!(client.lookup(strong, vec![key(&[("Idle", group), ("Part", 1)])]).await.unwrap().len(), 1);
+    }
+    eventually("all copies are equal", async || rig.try_command("verify").status.success()).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
