@@ -90,10 +90,14 @@ test("a region goes dark, and its own console works without a majority", async (
 });
 
 test("it comes back, and catches up", async () => {
-  // Eight seconds' worth of the catch-up budget, so that the progress can be seen.
-  const large = (_, index) => put(`Missed/${index + 1}`, `text=x${randomBytes(60_000).toString("base64")}`);
-  await Promise.all(Array.from({ length: 100 }, large));
+  // Connections that outlast a short darkness deliver all that was missed, and leave nothing to catch up on.
+  await press("eu-west", "Kill");
+  await see('fieldset[name="eu-west"] button', "Start");
+  // Eighteen seconds' worth of the catch-up budget, so that the progress can be seen.
+  const large = (number) => put(`Missed/${number}`, `text=x${randomBytes(60_000).toString("base64")}`);
+  for (const first of [1, 101, 201]) await Promise.all(Array.from({ length: 100 }, (_, index) => large(first + index)));
   await press("Network", "Heal");
+  await press("eu-west", "Start");
   await see(region("eu-west"), /[\d,]+ stale/);
   await screenshot("catching-up");
   await press("Load", "Mail");
