@@ -33,6 +33,13 @@ pub struct LagLimit {
 }
 
 impl LagLimit {
+    /// The limits that `narrow` makes of these. A replica that need only have been level once keeps that allowance.
+    pub fn narrowed(self, narrow: impl Fn(Duration) -> Duration) -> LagLimit {
+        let (holders, theirs) = self.at_holders;
+        let theirs = if theirs == Duration::MAX { theirs } else { narrow(theirs) };
+        LagLimit { anywhere: narrow(self.anywhere), at_holders: (holders, theirs) }
+    }
+
     /// The limit for this node's replica of this shard.
     pub fn at(self, node: NodeId, shard: Shard, directory: &Directory) -> Duration {
         let (holders, theirs) = self.at_holders;

@@ -346,13 +346,20 @@ impl Cluster {
         others.dedup();
         let stamp = |peer: &Peer| (peer.id, peer.state.borrow().readings.stamp(now));
         let stamps = others
-            .into_iter()
-            .filter_map(|other| Some(stamp(&*self.peer(other)?)))
+            .iter()
+            .filter_map(|&other| Some(stamp(&*self.peer(other)?)))
             .chain([stamp(peer)])
             .collect();
         let max_lag = order.sight.as_ref().and_then(|sight| {
             let holders = Holders { region: peer.id.region, map: self.chart().map_or(0, |it| it.version) };
-            self.shown.limit(sight, (peer.state.borrow().process, holders), now)
+            let limit = self.shown.limit(sight, (peer.state.borrow().process, holders), now)?;
+            let seen_at = |lag, peer: &Peer| peer.state.borrow().readings.seen_of(lag, now);
+            let others = || others.iter().filter_map(|&other| self.peer(other));
+            Some(
+                limit.narrowed(|lag| {
+                    others().fold(seen_at(lag, peer), |least, it| least.min(seen_at(lag, &it)))
+                }),
+            )
         });
         Request::Call {
             needs: Some(Needs { max_lag, ..order.needs }),

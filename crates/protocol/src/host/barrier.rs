@@ -108,7 +108,9 @@ impl Host {
     }
 
     fn is_within(&self, now: Instant, shard: Shard, lag: Duration, is_level: impl Fn() -> bool) -> bool {
-        let is_recent = |time: Option<Instant>| time.is_some_and(|time| now.since(time) <= lag);
+        // Script: clocks/a_node_whose_clock_stood_cannot_tell_its_lag
+        let age = |time| if time <= self.env.links.last_standstill { Duration::MAX } else { now.since(time) };
+        let is_recent = |time: Option<Instant>| time.is_some_and(|time| age(time) <= lag);
         self.replicas.get(shard).filter(|it| it.is_good()).is_some_and(|it| {
             is_recent(it.level_until) || (is_recent(it.chosen_slots_known_until(&self.env)) && is_level())
         })

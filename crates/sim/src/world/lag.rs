@@ -17,12 +17,11 @@ impl World {
             return;
         }
         for (then, ends) in &self.earlier_ends {
-            // Clocks differ in their speed, and one that has stood still loses that time.
+            // Clocks differ in their speed.
             let lag = Duration::from_micros(self.now() - then) * 9 / 10;
-            for &(group, end) in
-                ends.iter().filter(|(it, _)| self.oracle.slack == 0 && !self.oracle.logs[it].was_cut)
-            {
-                for node in self.awake().iter().filter(|&node| self.disk(node).applied(group) < end) {
+            for &(group, end) in ends.iter().filter(|(it, _)| !self.oracle.logs[it].was_cut) {
+                let knows_the_time = self.awake().iter().filter(|&node| !self.has_lost_time_unawares(node));
+                for node in knows_the_time.filter(|&node| self.disk(node).applied(group) < end) {
                     assert!(
                         !self.lags_at_most(node, group, lag),
                         "lag: {node} lacks {end:?}, which is older than {lag:?}"

@@ -41,6 +41,10 @@ impl World {
         self.standstill(node).filter(|it| !it.is_noticed && it.ended.is_none_or(matters))
     }
 
+    pub(super) fn has_lost_time_unawares(&self, node: Node) -> bool {
+        self.standstill(node).is_some_and(|it| !it.is_noticed)
+    }
+
     /// A clock that stands still cannot show that another does.
     pub(super) fn may_freeze(&self, node: Node) -> bool {
         self.is_awake(node) && Nodes::ALL.iter().all(|node| self.unnoticed_standstill(node).is_none())

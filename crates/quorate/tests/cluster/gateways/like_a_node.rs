@@ -47,6 +47,38 @@ async fn snapshot_reads_through_one_gateway_never_go_backwards() {
     assert_eq!(insist(async || gateway.count_as(Eventual, 1).await).await, 2);
 }
 
+/// Bug 5702. By its own clock, the node that wakes was level a moment ago.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_do_they_at_a_node_that_was_paused_with_its_clocks() {
+    let (_scratch, library) = crate::late_writes::build_pausing_clocks(true);
+    let preload = (format!("{UsEast}-1"), "LD_PRELOAD".into(), library.into());
+    let rig = three_regions(|options| options.environment = vec![preload]).await;
+    let flags =
+        format!("--nodes {},{} --region us-east", rig.node(UsEast).endpoint, rig.node(UsWest).endpoint);
+    let (_gateway, endpoint) = start_ready(rig.demo.dir(), &flags).await;
+    let (gateway, writer) = (Client::new(&endpoint), rig.client(UsWest));
+    let show = async |count| {
+        insist(async || writer.commit(None, vec![set("Tally", 1, count)]).await).await;
+        let is_shown = async || gateway.count_as(Eventual, 1).await.is_ok_and(|it| it == count);
+        eventually("the count is shown", is_shown).await;
+    };
+    show(1).await;
+    rig.inject(Fault::Pause { node: rig.name(UsEast) }).await;
+    rig.inject(Fault::Dark { region: UsEast }).await;
+    show(2).await;
+    to_nodes(&rig, &[UsWest, UsCentral], |node| Fault::Kill { node }).await;
+    tokio::time::sleep(std::time::Duration::from_secs(8)).await;
+    rig.inject(Fault::Resume { node: rig.name(UsEast) }).await;
+    let read_after = async |millis| {
+        tokio::time::sleep(std::time::Duration::from_millis(millis)).await;
+        gateway.count_as(Eventual, 1).await.ok()
+    };
+    let counts = futures_util::future::join_all((0..30).map(|round| read_after(100 * round))).await;
+    assert!(!counts.contains(&Some(1)), "{counts:?}");
+    rig.mend().await;
+    assert_eq!(insist(async || gateway.count_as(Eventual, 1).await).await, 2);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "known issue 5231:")]
 async fn known_issue_5231_a_gateway_shows_an_unchanged_group_again_when_its_node_and_the_majority_are_lost() {
