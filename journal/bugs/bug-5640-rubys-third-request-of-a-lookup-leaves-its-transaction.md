@@ -4,16 +4,16 @@
 
 **The cause.** The client asks for deferred keys in the transaction once. It gives that second result no transaction, so every further request is a plain lookup, which no commit checks.
 
-**The fix.** A port notes the keys that it has deferred in a transaction of an unexamined library. If a lookup has had two replies, and exactly its remaining keys are then asked for without options while the transaction is open, that request gets `INVALID_ARGUMENT` (`sequels/strays.rs`).
+**The fix.** If the reply to Ruby's lookup in a transaction defers keys, the port asks for those itself. If that reply defers keys too, the lookup is refused at its first request (`sequels/strays.rs`). The port keeps nothing.
+The second reply may still grow before Ruby asks for it. But its keys have been read in the transaction by then, so a read-write one is aborted, and a read-only one keeps its snapshot.
 
 | Option | Why not |
 |---|---|
-| Refuse any second deferral in a transaction | It would also refuse the libraries that stay in it |
-| Have the home read the deferred keys at once, so that the commit checks them | Each request would read all the rest, so the work grows with the square |
-| Put the request back in its transaction, as for a query's batch | Keys name no transaction, and rivals defer the same ones. It could be read in all of them, which was not built |
+| Note the deferred keys, and refuse the request that asks for them outside their transaction | It was built first, and needed no library's name. But the update was still lost if that request went to another node or gateway, came a minute later, or followed 1,024 other such lookups. It also refused other programs' lookups of the same keys |
+| Refuse any second deferral in a transaction, from any library | It would also refuse the libraries that stay in it |
+| Have the home read all deferred keys at once, so that the commit checks them | A read-only transaction has no such check |
+| Put the request back in its transaction, as for a query's batch | Keys name no transaction, and rivals defer the same ones |
 
-**The tests** are `a_lookup_that_has_left_its_open_transaction_is_refused`, and one with the real client. That one failed before the fix.
+**The tests** are `a_lookup_that_would_leave_its_transaction_is_refused_at_its_first_request`, and one with the real client. That one failed before the first fix.
 
-**The cost.** Ruby cannot look up more than 8 MB at a time in a transaction. Another program's lookup of exactly those keys, from such a library and at that moment, is refused too.
-
-**What is left.** The update is still lost if the third request goes to another node or gateway, comes over a minute later, or after the port has noted 1,024 other such lookups.
+**The cost.** Ruby cannot look up more than 8 MB at a time in a transaction, and the second half of a lookup of over 4 MB is read twice.

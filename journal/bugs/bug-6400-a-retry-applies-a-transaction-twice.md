@@ -25,12 +25,12 @@ Datastore takes the id as a hint, so any id works there, and did here. That shap
 | One that is open | It is rolled back | Its commit may still be on its way |
 | One whose commit was answered | Ruby and unexamined libraries get `UNKNOWN`, and the others begin | The answer may have been lost. Only a library that retries unasked makes that harmful |
 | Nothing, another database, a read-only transaction, or one over 25 minutes old | It is ignored | Nothing can be learnt, and it worked before |
-| Another gateway | It is ignored, unless it began in the ten minutes before this gateway did | A library retries at the same address. But a predecessor that has lost its list looks like another gateway |
+| Another gateway | It is ignored, unless its library may retry blindly, or it began in the ten minutes before this gateway did | We first ignored Ruby's too, since a library retries at the same address. But a balancer sends a new connection anywhere. A predecessor that has lost its list looks like another gateway |
 
 **An option that lost** was to refuse only if the answer had not been read, as a gateway finds out for commits without an id. It needs a ping for every commit, and nodes cannot do it behind a balancer.
 
 **The cost.** A program in Ruby, PHP or .NET that names a transaction which has succeeded now gets `UNKNOWN`. So does one in any language, once the node or gateway has restarted or ended another 100,000 transactions, until the id is 25 minutes old.
 
-**What is left.** A retry is not protected if it goes to another running gateway, if it comes 25 minutes later, or if a proxy both hides the library and loses the answer.
+**What is left.** A retry is not protected if it goes to a node after a gateway, if it comes 25 minutes later, or if a proxy both hides the library and loses the answer.
 
-**The tests** are in `api/retries.rs`, and Ruby's real client has `test_a_block_whose_commit_has_lost_its_answer_applies_once`. All fail if the id is ignored.
+**The tests** are in `api/retries.rs`, and Ruby's real client has `test_a_block_whose_commit_has_lost_its_answer_applies_once`. All fail if the id is ignored. `known_issue_6400_a_retry_whose_library_is_hidden_does_not_run_a_committed_transaction_again` shows what is left.

@@ -49,7 +49,10 @@ A reply that defers keys ends with a note of the states that have been shown. Th
 
 - A lookup is checked only if its next request reaches the same running gateway or node within a minute, with the same keys in the same order.
 - A new lookup of exactly those keys in that minute is taken for the sequel, and the real sequel is then unchecked. If a transaction has come between, the new lookup is refused. At first, that of Java, Node or ndb was shown the state before it, which was [a stale current read](../bugs/bug-5700-a-get-is-taken-for-the-sequel-of-a-lookup.md).
-- Go, Python and Java appear to pass the deferred keys on with their unknown fields, so a key could carry the note. That would end both limits for them, and their refusals. Node encodes the keys anew, and ndb finds its futures by their bytes, so the port's memory would have to stay. It was not tried.
+- A reply that is within the size of its note of 4 MiB cannot carry that, since gRPC's clients would refuse it.
+
+**The first two limits do not hold for Go, Java and Python.** Those send deferred keys back with their unknown fields, so the reply's last deferred key also carries the note. Node and Ruby encode the keys anew, and ndb finds its futures by their bytes, so the port's memory stays. Generated clients get no such key, since their programs may compare or keep it.
+The port still notes these libraries' lookups too, so a new lookup of just those keys can be refused as before. `known_issue_4600_another_node_notices_a_transfer_across_the_replies_of_nodes_library` shows what is left.
 
 ## A lone node
 

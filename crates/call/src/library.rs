@@ -57,6 +57,10 @@ pub struct Conduct {
     pub resends: bool,
     /// It has said that it keeps the id of a transaction that a read begins, or another port has checked the call.
     pub keeps_ids: bool,
+    /// It names a transaction in the first two requests of a lookup, and in no later one.
+    pub leaves_long_lookups: bool,
+    /// It asks for deferred keys with the very bytes that it was given, and shows those to no program.
+    pub returns_keys_whole: bool,
 }
 
 impl Conduct {
@@ -68,14 +72,22 @@ impl Conduct {
                 && has_word(headers, HEADER, "gl-php/")
                 && ["gccl/0.", "gccl/1."].iter().any(|version| has_word(headers, HEADER, version))
         };
+        let is_handwritten =
+            has_word(headers, HEADER, "gccl/") || has_word(headers, USER_AGENT, "gcloud-python/");
         Conduct {
+            leaves_long_lookups: is_handwritten
+                && library == Library::Other
+                && has_word(headers, HEADER, "gl-ruby/"),
+            returns_keys_whole: is_handwritten
+                && matches!(library, Library::Go | Library::Java | Library::Python),
             resends: matches!(library, Library::Go | Library::Ndb | Library::Java) || is_old_php(),
             keeps_ids: headers.text(KEEPS_IDS_HEADER).is_some_and(|it| it.eq_ignore_ascii_case("true")),
         }
     }
 
     /// That of a call which a gateway or another node has passed on.
-    pub const PASSED_ON: Conduct = Conduct { resends: false, keeps_ids: true };
+    pub const PASSED_ON: Conduct =
+        Conduct { resends: false, keeps_ids: true, leaves_long_lookups: false, returns_keys_whole: false };
 }
 
 /// Whether a word of this header begins so.
@@ -136,6 +148,11 @@ impl Library {
     /// Whether it may name a previous transaction, and run that again, without its program's word. The others are known not to.
     pub fn may_retry_unasked(self) -> bool {
         matches!(self, Library::Go | Library::Other)
+    }
+
+    /// Whether it may do so while that transaction's commit is in doubt.
+    pub fn may_retry_blindly(self) -> bool {
+        self.may_retry_unasked() && !self.rolls_back_first()
     }
 
     /// Whether it names a previous transaction only after a `Rollback` of that has succeeded.

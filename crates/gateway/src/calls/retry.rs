@@ -24,11 +24,15 @@ impl Calls {
             let coordinator = self.coordinator.lock();
             (coordinator.issuer(), coordinator.has_seen_commit(handle))
         };
-        // A library's retry comes to the gateway of its first run. So another gateway's id is a program's hint, unless it may
+        // Another gateway's id is a program's hint, unless its library may have retried blindly through a balancer, or it may
         // be that of this gateway's predecessor, whose list is lost.
         let may_be_an_orphan =
             previous.age + MAX_LAG > uptime().since(self.started) && previous.age < MAX_AGE_OF_ORPHAN;
-        if matches!(handle.issuer, Issuer::Gateway { .. }) && handle.issuer != issuer && !may_be_an_orphan {
+        if matches!(handle.issuer, Issuer::Gateway { .. })
+            && handle.issuer != issuer
+            && !may_be_an_orphan
+            && !library.may_retry_blindly()
+        {
             return Ok(());
         }
         let mut order = Order::plain(Method::Rollback, library, previous.rollback(call.database));

@@ -2,9 +2,13 @@
 //!
 //! The clients send nothing but those keys, in their order. So the port keeps the node's note of what the earlier replies have shown, under
 //! a hash of the keys, and adds it to the next lookup of just those keys.
+//!
+//! Some libraries send the keys back with any field that they do not know. Their last deferred key also carries the note, which then
+//! reaches any port, however late.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, Hash, Hasher, RandomState};
+use std::ops::Range;
 use std::sync::LazyLock;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,14 +18,14 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use prost::Message as _;
 use quorate_call::prepare::{NOTE_FIELD, contents_of};
-use quorate_call::{Library, Message, next_field};
+use quorate_call::{Conduct, Library, Message, next_field};
 use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
 use quorate_entity::{pb, put_bytes};
 use tonic::{Code, Status};
 
 /// The number of `keys` in a lookup, and of `deferred` in its reply.
 pub(super) const KEYS_FIELD: u32 = 3;
-pub(super) const OPTIONS_FIELD: u32 = 1;
+const OPTIONS_FIELD: u32 = 1;
 /// Those of `project_id` and `database_id`.
 const DATABASE_FIELDS: [u32; 2] = [8, 9];
 // The fields of a `Key`, and one of its partition.
@@ -30,7 +34,7 @@ const PATH_FIELD: u32 = 2;
 const NAMESPACE_FIELD: u32 = 4;
 
 /// Java asks for the rest only once its program has dealt with the first reply.
-pub(super) const KEPT_FOR: Duration = Duration::from_secs(60);
+const KEPT_FOR: Duration = Duration::from_secs(60);
 /// Beyond this, the oldest notes are dropped.
 const MAX_BYTES: usize = 16 << 20;
 /// What a note takes beside its content.
@@ -38,6 +42,9 @@ const BYTES_PER_NOTE: usize = 128;
 /// Two lookups that defer the same keys cannot be told apart. So a reply waits this long for the other's sequel to have come.
 const MAX_WAIT: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(2);
+
+/// gRPC's clients take replies of 4 MiB, and a key that carries a note has a longer header.
+const MAX_CARRYING_REPLY: usize = (4 << 20) - 8;
 
 /// A sequel may come on another connection, and so on another thread.
 static AWAITED: LazyLock<Awaited> = LazyLock::new(Awaited::default);
@@ -121,6 +128,8 @@ impl Awaited {
 /// A lookup on its way through the port.
 pub struct Lookup {
     library: Library,
+    /// Whether its keys can carry a note.
+    carries: bool,
     request: Bytes,
     /// Its list of keys and the notes that it has been given, if it is a sequel.
     sequel: Option<(u64, Vec<Bytes>)>,
@@ -128,11 +137,14 @@ pub struct Lookup {
 
 impl Lookup {
     /// Adds the notes to a request that is a sequel.
-    pub fn begin(library: Library, request: &mut Bytes) -> Lookup {
-        let mut lookup = Lookup { library, request: request.clone(), sequel: None };
-        let list = (AWAITED.lists.load(Relaxed) > 0).then(|| lookup.list_in(request)).flatten();
-        if let Some(list) = list
-            && let notes = AWAITED.change(|all| all.of(list, Instant::now()))
+    pub fn begin(library: Library, conduct: Conduct, request: &mut Bytes) -> Lookup {
+        let carries = conduct.returns_keys_whole;
+        let carried = carries.then(|| take_carried_note(request)).flatten();
+        let mut lookup = Lookup { library, carries, request: request.clone(), sequel: None };
+        let may_be_a_sequel = carried.is_some() || AWAITED.lists.load(Relaxed) > 0;
+        if let Some(list) = may_be_a_sequel.then(|| lookup.list_in(request)).flatten()
+            && let notes =
+                carried.map_or_else(|| AWAITED.change(|all| all.of(list, Instant::now())), |it| vec![it])
             && !notes.is_empty()
         {
             let mut noted = request.to_vec();
@@ -157,7 +169,11 @@ impl Lookup {
         if let Some(list) = self.list_in(reply.bytes()) {
             Box::pin(keep(list, Bytes::copy_from_slice(note))).await;
         }
-        Ok(reply.edited(|out| out.truncate(out.len() - length)))
+        let (rest, note_field) = reply.bytes().split_at(reply.bytes().len() - length);
+        Ok(match last_key(rest).filter(|_| self.carries && reply.bytes().len() <= MAX_CARRYING_REPLY) {
+            Some((field, key)) => Message::copied(&with_key(rest, field, &[key, note_field])),
+            None => reply.edited(|out| out.truncate(out.len() - length)),
+        })
     }
 
     /// A hash of the keys in its request or of the deferred ones in its reply, with what else its sequel has in common with it. Node's
@@ -175,7 +191,7 @@ impl Lookup {
 }
 
 /// A hash of `context`, of a lookup's database, and of the keys in that `request` or the deferred ones in its reply.
-pub(super) fn hash_of_keys(context: impl Hash, request: &[u8], message: &[u8]) -> u64 {
+fn hash_of_keys(context: impl Hash, request: &[u8], message: &[u8]) -> u64 {
     let mut hasher = AWAITED.hasher.build_hasher();
     (context, DATABASE_FIELDS.map(|it| contents_of(request, it).last())).hash(&mut hasher);
     for key in contents_of(message, KEYS_FIELD) {
@@ -193,7 +209,7 @@ async fn keep(list: u64, note: Bytes) {
     }
 }
 
-/// The note with which a reply ends, if it does, and the length of that field.
+/// The note with which a reply or a key ends, if it does, and the length of that field.
 fn last_note(mut reply: &[u8]) -> Option<(&[u8], usize)> {
     loop {
         let left = reply.len();
@@ -201,6 +217,34 @@ fn last_note(mut reply: &[u8]) -> Option<(&[u8], usize)> {
             return reply.is_empty().then_some((note, left));
         }
     }
+}
+
+/// Where the field of a lookup's last key lies, or that of a reply's last deferred one, and that key.
+fn last_key(message: &[u8]) -> Option<(Range<usize>, &[u8])> {
+    let (mut rest, mut start, mut last) = (message, 0, None);
+    while let Some((number, content)) = next_field(&mut rest) {
+        let end = message.len() - rest.len();
+        last = content.filter(|_| number == KEYS_FIELD).map(|key| (start..end, key)).or(last);
+        start = end;
+    }
+    last
+}
+
+/// A message with the key of these parts in place of one of its fields.
+fn with_key(message: &[u8], field: Range<usize>, key: &[&[u8]]) -> Vec<u8> {
+    let mut edited = message[..field.start].to_vec();
+    put_bytes(&mut edited, KEYS_FIELD, key);
+    edited.extend_from_slice(&message[field.end..]);
+    edited
+}
+
+/// Takes the note out of a lookup's last key, if that has one.
+fn take_carried_note(request: &mut Bytes) -> Option<Bytes> {
+    let (field, key) = last_key(request)?;
+    let (note, length) = last_note(key)?;
+    let note = request.slice_ref(note);
+    *request = with_key(request, field, &[&key[..key.len() - length]]).into();
+    Some(note)
 }
 
 #[cfg(test)]

@@ -6,6 +6,7 @@ mod deferred;
 mod strays;
 
 use futures_util::FutureExt;
+use quorate_call::options::named_transaction;
 use quorate_call::{Message, Method};
 use tonic::Status;
 
@@ -17,23 +18,16 @@ pub fn call<'a, B: Backend>(
     call: Call<'a, PassOf<B>>,
 ) -> impl Future<Output = Result<Message, Status>> {
     match call.method {
-        Method::RunQuery | Method::Lookup if call.caller.library.habits().is_unexamined => {
-            Box::pin(read_of_unexamined_library(backend, call)).left_future()
+        Method::RunQuery if call.caller.library.habits().is_unexamined => {
+            Box::pin(batches::call(backend, call)).left_future().left_future()
+        }
+        Method::Lookup
+            if call.caller.conduct.leaves_long_lookups && named_transaction(&call.request).is_some() =>
+        {
+            Box::pin(strays::call(backend, call)).right_future().left_future()
         }
         _ => with_notes(backend, call).right_future(),
     }
-}
-
-async fn read_of_unexamined_library<B: Backend>(
-    backend: &B,
-    call: Call<'_, PassOf<B>>,
-) -> Result<Message, Status> {
-    if call.method == Method::RunQuery {
-        return batches::call(backend, call).await;
-    }
-    strays::refuse(backend, &call).await?;
-    let request = call.request.clone();
-    with_notes(backend, call).await.inspect(|reply| strays::note(&request, reply.bytes()))
 }
 
 fn with_notes<'a, B: Backend>(
@@ -41,7 +35,7 @@ fn with_notes<'a, B: Backend>(
     mut call: Call<'a, PassOf<B>>,
 ) -> impl Future<Output = Result<Message, Status>> {
     let lookup = (call.method == Method::Lookup)
-        .then(|| deferred::Lookup::begin(call.caller.library, &mut call.request));
+        .then(|| deferred::Lookup::begin(call.caller.library, call.caller.conduct, &mut call.request));
     backend.call(call).then(async |answer| match lookup {
         Some(lookup) => lookup.end(answer).await,
         None => answer,

@@ -238,3 +238,45 @@ fn without_session(cursor: &[u8], place: usize) -> Bytes {
     sessions[place].1 ^= 1;
     [position, &postcard::to_stdvec(&sessions).unwrap(), tail, length].concat().into()
 }
+
+/// A lookup's reply and request, with keys that keep the fields which their library does not know.
+#[derive(prost::Message)]
+struct WholeKeys {
+    #[prost(bytes = "vec", repeated, tag = "3")]
+    keys: Vec<Vec<u8>>,
+}
+
+/// The request after the first reply goes to another node, which remembers nothing of that.
+async fn transfer_before_a_sequel_elsewhere(library: &str) -> bool {
+    use prost::Message;
+
+    let rig = three_regions(|_| {}).await;
+    let look_up = |node: usize, keys: Vec<Vec<u8>>| {
+        let request = pb::LookupRequest { project_id: "test".into(), ..Default::default() };
+        let body = [request.encode_to_vec(), WholeKeys { keys }.encode_to_vec()].concat();
+        let post = ureq::post(format!("http://{}/v1/projects/test:lookup", rig.nodes[node].endpoint))
+            .header("content-type", "application/x-protobuf")
+            .header("x-goog-api-client", library);
+        tokio::task::block_in_place(|| post.send(body)?.into_body().read_to_vec())
+    };
+    let client = Client::new(&rig.nodes[0].endpoint);
+    open_accounts(&client).await;
+    let keys = Vec::from_iter((1..=6).map(|number| key(&[("Account", number)]).encode_to_vec()));
+    let deferred = WholeKeys::decode(&look_up(0, keys).unwrap()[..]).unwrap().keys;
+    let last = look_up(1, deferred.clone()).unwrap();
+    assert!(balances(entities(pb::LookupResponse::decode(&last[..]).unwrap().found)).contains_key(&6));
+    insist(async || client.commit(None, vec![account(1, 50), account(6, 150)]).await).await;
+    matches!(look_up(2, deferred), Err(ureq::Error::StatusCode(400 | 409)))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn keys_that_carry_their_note_show_a_transfer_to_another_node() {
+    assert!(transfer_before_a_sequel_elsewhere(JAVA).await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 4600:")]
+async fn known_issue_4600_another_node_notices_a_transfer_across_the_replies_of_nodes_library() {
+    let is_refused = transfer_before_a_sequel_elsewhere("gl-node/20.20.2 gccl/10.0.0").await;
+    assert!(is_refused, "known issue 4600: the lookup has shown a credit without its debit");
+}

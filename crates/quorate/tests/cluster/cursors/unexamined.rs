@@ -118,27 +118,26 @@ async fn a_batch_that_has_lost_its_consistency_mixes_no_two_states() {
 
 /// Bug 5640. Ruby's library names the transaction only in a lookup's first two requests.
 #[tokio::test]
-async fn a_lookup_that_has_left_its_open_transaction_is_refused() {
+async fn a_lookup_that_would_leave_its_transaction_is_refused_at_its_first_request() {
     let (server, client, _folder) = with_items(0).await;
     for part in 1..=10 {
         client.commit(None, vec![put_noise(1, part, 950_000)]).await.unwrap();
     }
-    let ruby = Library(&server.address, RUBY);
-    for stays in [true, false] {
-        let transaction = client.begin().await.unwrap();
-        let within = || Some(ConsistencyType::Transaction(transaction.clone()));
-        let mut rest = Vec::from_iter((1..=10).map(|part| key(&[("Idle", 1), ("Part", part)])));
-        for _ in 0..2 {
-            rest = ruby.lookup(within(), rest).await.unwrap().deferred;
+    let replies = async |library, is_in_a_transaction: bool, parts| {
+        let within =
+            is_in_a_transaction.then_some(ConsistencyType::Transaction(client.begin().await.unwrap()));
+        let mut rest = Vec::from_iter((1..=parts).map(|part| key(&[("Idle", 1), ("Part", part)])));
+        let mut sizes = Vec::new();
+        while !rest.is_empty() {
+            let reply = Library(&server.address, library).lookup(within.clone(), rest).await;
+            let reply = reply.map_err(|why| (sizes.len(), why.code()))?;
+            sizes.push(reply.found.len());
+            rest = reply.deferred;
         }
-        let outside =
-            async || ruby.lookup(None, rest.clone()).await.map(|it| it.found.len()).map_err(|it| it.code());
-        if stays {
-            ruby.lookup(within(), rest.clone()).await.unwrap();
-        } else {
-            assert_eq!(outside().await, Err(Code::InvalidArgument));
-            client.rollback(transaction.clone()).await.unwrap();
-        }
-        assert_eq!(outside().await, Ok(2));
-    }
+        Ok(sizes)
+    };
+    assert_eq!(replies(RUBY, true, 10).await, Err((0, Code::InvalidArgument)));
+    assert_eq!(replies(RUBY, true, 8).await, Ok(vec![4, 4]));
+    assert_eq!(replies(RUBY, false, 2).await, Ok(vec![2]), "the refusal leaves nothing behind");
+    assert_eq!(replies("gl-php/8.2.7 gccl/2.4.3", true, 10).await, Ok(vec![4, 4, 2]));
 }
