@@ -52,7 +52,9 @@ def machine(name):
     user, nice, system, _idle, _iowait, irq, softirq, stolen = map(int, first_line.split()[1:9])
     ticks = os.sysconf("SC_CLK_TCK")
     busy = user + nice + system + irq + softirq
-    return {"name": name, "cpu_seconds": busy / ticks, "stolen_seconds": stolen / ticks}
+    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:"))
+    segments = {way: int(values[names.index(way)]) for way in ("InSegs", "OutSegs")}
+    return {"name": name, "cpu_seconds": busy / ticks, "stolen_seconds": stolen / ticks, **segments}
 
 
 def usage(node):

@@ -67,6 +67,9 @@ def print_phase(phase, start, readings, node_count):
     def disk(counter, operations):
         return number(sum(readings.rates("node", counter, span)) / max(1, operations))
 
+    def segments(way):
+        return number(sum(readings.rates("server", way, span)) / max(1, writes + reads))
+
     metered = len(readings.rates("node", "cpu_seconds", span))
     stolen = max(readings.rates("server", "stolen_seconds", span), default=0)
     print(f"  {phase['name']}, from second {phase['first_second']} for {phase['seconds']} s")
@@ -79,6 +82,7 @@ def print_phase(phase, start, readings, node_count):
         ("generators' lateness", latency(phase, "lateness").partition(" (")[0]),
         ("nodes", cpu("node") + ("" if metered == node_count else f"; ONLY {metered} OF {node_count} WERE METERED")),
         ("their whole machines", f"{cpu('server')}; at most {number(stolen)} cores stolen from one"),
+        ("their TCP segments", f"{segments('InSegs')} received and {segments('OutSegs')} sent for an operation"),
         ("gateways", cpu("gateway")),
         ("generators' machines", cpu("generator")),
         ("all nodes' disks", f"{disk('read_bytes', writes + reads)} bytes read for an operation, "
