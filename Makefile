@@ -135,7 +135,7 @@ check: build checker ## try to break the promises of docs/guarantees.md; pass fl
 
 test-check: build checker
 	target/release/quorate-check --length 45s --storm 10s --rate 400
-	target/release/quorate-check --length 25s --storm 8s --rate 400 --direct --secure --hostile "" --calm 0 \
+	target/release/quorate-check --length 25s --storm 8s --rate 400 --direct --repeatable-commits --secure --hostile "" --calm 0 \
 		--faults full-disk,power-cut,damage,clone,readdress,clock,tokens,cut,standstill
 	target/release/quorate-check --drills 1
 

@@ -29,7 +29,7 @@ func (r run) connect(nodes []demo.Node) (*clients, error) {
 	if err != nil {
 		return nil, err
 	}
-	options := load.Options{Run: strconv.FormatInt(time.Now().UnixMilli(), 36), Seed: r.seed, Rate: r.rate, Provisional: r.provisional, Banks: r.banks || r.onlyBanks, OnlyBanks: r.onlyBanks}
+	options := load.Options{Run: strconv.FormatInt(time.Now().UnixMilli(), 36), Seed: r.seed, Rate: r.rate, Provisional: r.provisional, NodesRefuseRepeats: !r.repeatable, Banks: r.banks || r.onlyBanks, OnlyBanks: r.onlyBanks}
 	kinds := strings.FieldsFunc(r.hostile, func(c rune) bool { return c == ',' })
 	c.ordinary = load.New(options, ordinary)
 	c.hostile, err = hostile.New(hostile.Options{Options: options, Kinds: kinds, Pause: time.Second}, others)

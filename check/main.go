@@ -26,6 +26,7 @@ type options struct {
 	rate                    float64
 	keepGoing               bool
 	secure, direct, backup  bool
+	repeatable              bool
 	dir, backupTo           string
 
 	binary, readers, faults string
@@ -59,6 +60,7 @@ func parseFlags() options {
 	flag.StringVar(&o.faults, "faults", strings.Join(demo.FaultNames(), ","), "the kinds of fault to draw from")
 	flag.BoolVar(&o.secure, "secure", false, "run the demo with TLS and tokens, and revoke tokens during the run")
 	flag.BoolVar(&o.direct, "direct", false, "start no gateways, and send every call straight to a node")
+	flag.BoolVar(&o.repeatable, "repeatable-commits", false, "the nodes have allow_repeatable_commits: start the demo so, or say so of an outside cluster")
 	flag.BoolVar(&o.backup, "backup", true, "back the demo up throughout, and judge two clusters that are restored from that")
 	flag.StringVar(&o.backupTo, "backup-to", "", "the backup's `URL`, where there must be none yet. The nodes inherit the AWS_ variables for it (default: a folder of the run)")
 	flag.BoolVar(&o.provisional, "provisional-reads", false, "the gateways read provisionally: start the demo so, or say so of those that --gateways names")

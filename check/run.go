@@ -96,8 +96,9 @@ func (r run) examineDemo(ctx context.Context) error {
 	kinds := strings.FieldsFunc(r.faults, func(c rune) bool { return c == ',' })
 	flags := slices.Concat([]string{"--port", strconv.Itoa(r.port), "--readers", r.readers, "--indexes", indexes, "--regions", strconv.Itoa(r.regions),
 		"--nodes-per-region", strconv.Itoa(r.nodesPerRegion), "--partitions", strconv.Itoa(r.partitions)}, demo.Flags(kinds), r.demoFlags)
-	// Clients that pass for Google's libraries also write to nodes directly.
-	flags = append(flags, "--set", "allow_repeatable_commits=true")
+	if r.repeatable {
+		flags = append(flags, "--set", "allow_repeatable_commits=true")
+	}
 	if r.secure {
 		flags = append(flags, "--secure")
 	}

@@ -244,6 +244,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Suspicions about waiting and memory](testing/suspicions-about-waiting-and-memory.md). What became of the suspicions that reviews of the protocol and the workers left.
 - [Tests that were loosened, and tests that fail on a busy machine](testing/tests-that-were-loosened.md). What became of each test that was loosened after a failure, and why some fail on a busy machine.
 - [Testing the census, and the third fixes of version 13](testing/the-census-and-the-third-fixes.md). What independent tests found, what they did not reach, and the runs that failed.
+- [The console's test of catching up](testing/the-consoles-test-of-catching-up.md). A darkness of under three seconds leaves nothing to catch up on, so the test now kills the dark region's node.
 - [The excuses of version 12](testing/the-excuses-of-version-12.md). A review of `729cc945` listed 19 places where the check or the simulator excused a fault, or a test was loosened, unsteady or never run. One is gone, seven are narrower, and eleven are still there.
 - [Testing the first fixes of version 13](testing/the-first-fixes-of-version-13.md). What independent tests found in each batch of fixes, and the runs that failed.
 - [The first fixes of version 14](testing/the-first-fixes-of-version-14.md)

@@ -66,7 +66,8 @@ func newKeys(t *Trial) {
 }
 
 func (t *Trial) newDelivery(groups ...string) delivery {
-	c, library := caller{node: t.anyNode()}, pick(t, client.Libraries...)
+	c := caller{node: t.anyNode()}
+	library := pick(t, t.clients.options.LibrariesAt(c.node)...)
 	isInOneGroup := groups[0] == t.Group.Name
 	if isInOneGroup && t.chance(0.2) {
 		c = t.begin(c.node, client.ReadWrite)

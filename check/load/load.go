@@ -23,6 +23,8 @@ const maxInFlight = 20_000
 type Options struct {
 	// Provisional says that read-write transactions through gateways read provisionally.
 	Provisional bool
+	// NodesRefuseRepeats says that the libraries which repeat commits must write through a gateway.
+	NodesRefuseRepeats bool
 	// Banks adds transactions over several groups. OnlyBanks leaves out all else.
 	Banks, OnlyBanks bool
 	// Run starts every group's name. It must be new to the store.
@@ -30,6 +32,14 @@ type Options struct {
 	Seed uint64
 	// Rate is actions a second. An action is one to three operations.
 	Rate float64
+}
+
+// LibrariesAt lists the libraries whose commits without an id this node or gateway takes.
+func (o Options) LibrariesAt(node *client.Node) []client.Library {
+	if o.NodesRefuseRepeats && !node.Host.Gateway {
+		return client.Libraries[:1]
+	}
+	return client.Libraries
 }
 
 // Load is the clients, and the groups that they are using.

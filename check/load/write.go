@@ -49,7 +49,7 @@ func (a action) newWrite(how string, cells []string) *history.Op {
 
 // put sends a commit that has no id, as one of the libraries would.
 func (a action) put(node *client.Node, op *history.Op) {
-	node.Put(pick(a.random, client.Libraries), op, client.NewCommit(op, nil), LongTimeout)
+	node.Put(pick(a.random, a.load.options.LibrariesAt(node)), op, client.NewCommit(op, nil), LongTimeout)
 }
 
 // conditionalWrite inserts or updates one item. A refusal is a read of it.

@@ -8,7 +8,7 @@ An independent test, by somebody who had written none of them, read the new desi
 |---|---|---|
 | [5700](../bugs/bug-5700-a-get-is-taken-for-the-sequel-of-a-lookup.md) | A current get from Java or Node lacked an acknowledged commit. The fix of 4600 caused it | Fixed |
 | [5701](../bugs/bug-5701-a-querys-note-is-read-as-a-lookups.md) | Ruby's and PHP's queries with an ancestor, an offset and a limit failed. The fixes of 4600 and 6405 caused it together | Fixed |
-| [5702](../bugs/bug-5702-a-snapshot-read-at-a-gateway-goes-backwards.md) | A snapshot read at a gateway went backwards once, beside stopped clocks | Open, and not reproduced |
+| [5702](../bugs/bug-5702-a-snapshot-read-at-a-gateway-goes-backwards.md) | A snapshot read at a gateway went backwards once, beside stopped clocks | Fixed later |
 
 The first came from reading the code, and the second from a comparison with a list. The check and the recorder ran on code that had both, and found neither.
 
@@ -53,9 +53,9 @@ Another independent reader took the checks of disks, the reserve, the backup's l
 | On a file system without direct reads, a check drops the kernel's pages, and so a copy that it could have rescued (5761) | It stays. Without that, the check would pass a bad disk there |
 | The promise about a gateway's order of commits left a case out (5762) | The promise, which is new, now names it |
 | Four scripts were no longer replayed with the pings that are shipped (5763) | They are again |
-| No test has the refusal of bug 4110 at version 13 any more (5764) | Not mended |
-| The test of bug 4734 stops after its first timely pause, where it used to go on (5765) | Not mended |
-| The check's demo sets `allow_repeatable_commits`, so the check does not meet the default | Not mended |
+| No test has the refusal of bug 4110 at version 13 any more (5764) | The test of the upgrade's secrets has it again |
+| The test of bug 4734 stops after its first timely pause, where it used to go on (5765) | It goes on again |
+| The check's demo sets `allow_repeatable_commits`, so the check does not meet the default | Only its run with `--repeatable-commits` does now |
 
 ## The runs on the last code
 

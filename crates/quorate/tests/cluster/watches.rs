@@ -497,8 +497,8 @@ async fn no_heartbeat_lacks_an_old_write_after_a_node_was_paused_with_its_clocks
     let (_scratch, library) = crate::late_writes::build_pausing_clocks(true);
     let preload = (format!("{UsEast}-1"), "LD_PRELOAD".into(), library.into());
     let rig = crate::open::three_regions(|options| options.environment = vec![preload]).await;
-    let mut is_stale = false;
-    let has_paused_in_time = crate::open::ever(async |_| {
+    let mut has_paused_in_time = false;
+    let is_stale = crate::open::ever(async |_| {
         rig.mend().await;
         let mut watch =
             crate::open::insist(async || Watch::open(&rig.node(UsEast).endpoint, &[0]).await).await;
@@ -509,8 +509,8 @@ async fn no_heartbeat_lacks_an_old_write_after_a_node_was_paused_with_its_clocks
         crate::open::insist(async || write(&rig.client(UsWest), 1).await).await;
         let was_in_time = timeout(PROMISED_LAG, watch.0.message()).await.is_err();
         rig.inject(Fault::Resume { node: rig.name(UsEast) }).await;
-        is_stale = was_in_time && watch.message().await.is_ok_and(|changes| changes.is_empty());
-        was_in_time
+        has_paused_in_time |= was_in_time;
+        was_in_time && watch.message().await.is_ok_and(|changes| changes.is_empty())
     })
     .await;
     assert!(has_paused_in_time, "the heartbeat always came before the pause");

@@ -96,6 +96,16 @@ async fn an_upgrade_takes_the_secrets_out_of_the_map_once_every_node_has_its_own
     let (at, upgrade) = (format!("--dir {dir}"), format!("quorate cluster upgrade --dir {dir}"));
     desk.run(&format!("quorate diverged keep Stopped/1 --project mail --region us-central {at}"));
     desk.run(&format!("quorate backup start --to {URL} --key-file key {at}"));
+    // Bug 4110. The map takes no credentials that cannot write.
+    store.decide_by(|it| match it.method == "PUT" && it.headers["authorization"].contains("=reader/") {
+        true => Fate::Status(403),
+        false => Fate::Served,
+    });
+    let start =
+        format!("export AWS_ACCESS_KEY_ID=reader; quorate backup start --to {URL} --key-file key {at}");
+    desk.refuses(&start, "the backup was not started");
+    desk.run(&format!("quorate put User/sooner {at} && quorate backup wait {at}"));
+
     desk.refuses(&upgrade, &format!("the backup's key is not in {dir}/backup.key"));
     desk.refuses(&format!("cp key {dir}/backup.key; {upgrade}"), "there are no credentials");
     desk.equip(&rig);
