@@ -51,7 +51,7 @@ A reply that defers keys ends with a note of the states that have been shown. Th
 - A new lookup of exactly those keys in that minute is taken for the sequel, and the real sequel is then unchecked. If a transaction has come between, the new lookup is refused. At first, that of Java, Node or ndb was shown the state before it, which was [a stale current read](../bugs/bug-5700-a-get-is-taken-for-the-sequel-of-a-lookup.md).
 - A reply that is within the size of its note of 4 MiB cannot carry that, since gRPC's clients would refuse it.
 
-**The first two limits do not hold for Go, Java and Python.** Those send deferred keys back with their unknown fields, so the reply's last deferred key also carries the note. Node and Ruby encode the keys anew, and ndb finds its futures by their bytes, so the port's memory stays. Generated clients get no such key, since their programs may compare or keep it.
+**The first two limits do not hold for Go, Java and Python.** Those send deferred keys back with their unknown fields, so the reply's last deferred key also carries the note. Node and Ruby encode the keys anew, and ndb finds its futures by their bytes, so the port's memory stays. Generated clients get no such key, since their programs may compare or keep it. Without TLS, Python's library sends just the headers of its generated client, so it gets none either. We saw Python's real library send the note back, and read that in Go's. For Java it follows from how protobuf keeps unknown fields.
 The port still notes these libraries' lookups too, so a new lookup of just those keys can be refused as before. `known_issue_4600_another_node_notices_a_transfer_across_the_replies_of_nodes_library` shows what is left.
 
 ## A lone node
