@@ -59,6 +59,14 @@ impl Call<'_> {
     /// `size` is about how many bytes the mutations hold.
     pub(super) async fn commit(&self, writes: Writes, size: usize) -> Result<Message, Status> {
         let Writes { id, transactional, mut mutations, mut results } = writes;
+        // The commit of a transaction that is not open here sends no mutations, so it needs no room. And it
+        // must never be told that it did nothing: this very call may have reached the home, and lost the answer.
+        if self
+            .errand_sends_mutations()
+            .unwrap_or_else(|| self.handle.is_none_or(|handle| self.is_open(handle)))
+        {
+            self.node.membership().check_room(&mutations).map_err(errors::no_room)?;
+        }
         let is_atomic = transactional || self.handle.is_some();
         self.check_erasures(&mutations, is_atomic)?;
         let has_read_beyond = mutations.first().is_some_and(|first| self.has_read_beyond(first.group));
