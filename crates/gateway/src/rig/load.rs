@@ -1,6 +1,6 @@
 //! Clients that make calls at random times, however slow the answers are, and the record of what they are told.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
 use std::rc::Rc;
@@ -30,6 +30,8 @@ pub struct Record {
     calls: RefCell<Vec<Call>>,
     /// A hash of who has answered each call, and when.
     trace: RefCell<DefaultHasher>,
+    /// Clients try no call again, as most of Google's do not with a commit.
+    pub are_failures_final: Cell<bool>,
 }
 
 struct Call {
@@ -140,6 +142,7 @@ impl Rig {
         spawn_local(async move {
             while began.elapsed() < PATIENCE
                 && !matches!(rig.call(gateway, group, is_commit).await, Told::Done { .. })
+                && !rig.record.are_failures_final.get()
             {
                 sleep(Duration::from_millis(random_range(PAUSES))).await;
             }
@@ -156,7 +159,7 @@ impl Rig {
     }
 
     async fn call(&self, gateway: usize, group: GroupId, is_commit: bool) -> Told {
-        let (Record { calls, trace }, began) = (&*self.record, Instant::now());
+        let (Record { calls, trace, .. }, began) = (&*self.record, Instant::now());
         let number = calls.borrow().len();
         calls.borrow_mut().push(Call { gateway, is_commit, began, end: None, effects: None });
         let (method, bytes, limit) = match is_commit {

@@ -5,6 +5,7 @@
 
 mod load;
 mod node;
+mod overload;
 mod scenarios;
 
 use std::cell::RefCell;

@@ -160,10 +160,11 @@ impl Node {
         let partition = group.shard(super::SHARDS).partition(super::PARTITIONS);
         let worker = &self.workers[partition.index() % self.workers.len()];
         let deadline = std::time::Instant::now() + expires.since(uptime());
-        let _permit = match worker.admission.admit(Work::new(Class::Call, Tenant(1)).by(deadline)).await {
-            Ok(permit) => permit,
-            Err(rejected) => return Answer::refusal(Status::unavailable(rejected.to_string())),
-        };
+        let _permit =
+            match worker.admission.admit(Work::new(Class::Call, Tenant(1)).costing(1).by(deadline)).await {
+                Ok(permit) => permit,
+                Err(rejected) => return Answer::refusal(Status::unavailable(rejected.to_string())),
+            };
         worker.core.carry(if order.method.writes() { TO_COMMIT } else { TO_READ }).await;
         if uptime() >= expires {
             return Answer::refusal(Status::deadline_exceeded("its time is over"));
