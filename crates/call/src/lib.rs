@@ -24,6 +24,7 @@ pub mod request;
 pub mod results;
 pub mod retry;
 pub mod scan;
+pub mod subject;
 pub mod token;
 pub mod watch;
 pub mod wire;

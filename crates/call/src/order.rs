@@ -104,6 +104,9 @@ pub struct Answer {
     /// The version of a commit, unless that lies in the future. Version 13 does not say.
     #[serde(deserialize_with = "crate::wire::unless_absent")]
     pub version: Option<u64>,
+    /// Where its time at the node went, unless it was a warm read. Version 13 does not say.
+    #[serde(deserialize_with = "crate::wire::unless_absent")]
+    pub spent: Option<quorate_trace::Spent>,
 }
 
 impl Answer {
@@ -114,6 +117,7 @@ impl Answer {
             report: Report::default(),
             source: None,
             version: None,
+            spent: None,
         }
     }
 

@@ -99,6 +99,9 @@ pub enum Request<'a> {
         origin: Option<RegionId>,
         /// What it needs because of the gateway's other calls.
         needs: Option<Needs>,
+        /// What names it. Version 13 neither sends nor heeds this.
+        #[serde(deserialize_with = "unless_absent")]
+        traced: Option<Traced>,
     },
     /// A request of the API that the gateway does not understand.
     Foreign(Foreign),
@@ -120,6 +123,15 @@ pub struct Needs {
     /// A commit should get a higher version than this. Version 13 neither sends nor heeds it.
     #[serde(deserialize_with = "unless_absent")]
     pub above_version: Option<u64>,
+}
+
+/// What a call carries for the operator's sake.
+#[derive(Serialize, Deserialize)]
+pub struct Traced {
+    /// The names that it has at the gateway.
+    pub tag: quorate_trace::Tag,
+    /// Now and then, the gateway's name and how it has done.
+    pub report: Option<Box<(String, quorate_trace::ledger::Vitals)>>,
 }
 
 /// What a node answers.

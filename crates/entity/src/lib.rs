@@ -96,7 +96,9 @@ pub use layout::{
 pub use limits::MAX_ENCODED_ENTITY_BYTES;
 pub use message::wire::put_bytes;
 pub use meter::{Meter, Pauses, Signal, Stopped};
-pub use query::{Batch, Continuation, CursorNote, Explain, Habits, Overlap, Rest, global, with_metrics};
+pub use query::{
+    Batch, Continuation, CursorNote, Explain, Habits, Outline, Overlap, Rest, global, with_metrics,
+};
 pub use queue::{Backlog, OutboxPage, Parcel, Position};
 pub use read::{
     Period, Read, Reply, Unanswered, compare_evaluations, evaluate_once, read, read_metered, shared_of,

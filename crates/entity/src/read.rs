@@ -22,7 +22,7 @@ use crate::lookup::{LookupKeys, count_earlier_replies, defer};
 use crate::mask::Mask;
 use crate::message::{Key, Partition};
 use crate::query::{
-    Aggregation, Continuation, Explain, Extent, Habits, History, Listing, Overlap, Query, Sequel,
+    Aggregation, Continuation, Explain, Extent, Habits, History, Listing, Outline, Overlap, Query, Sequel,
 };
 use crate::queue::{Underway, has_ever_sent};
 use crate::scan::ScanGroupsRequest;
@@ -430,6 +430,17 @@ impl Read {
             Request::Aggregation(it) => it.over.explain.is_none().then_some((&it.over.query, false)),
         }
         .filter(|(query, _)| query.history().is_none())
+    }
+
+    /// Its shape.
+    pub fn outline(&self) -> Outline<'_> {
+        match &*self.request {
+            Request::Lookup(..) => Outline::named("lookup"),
+            Request::Listing(listing) => Outline::of("query", &listing.query),
+            Request::Aggregation(aggregation) => Outline::of("aggregation", &aggregation.over.query),
+            Request::Scan(_) => Outline::named("scan of groups"),
+            _ => Outline::named("check for a transaction or a queue"),
+        }
     }
 
     /// About how many bytes it holds.

@@ -16,6 +16,7 @@ mod options;
 mod pace;
 mod port;
 mod threads;
+mod traced;
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -46,6 +47,7 @@ pub fn run<F: Future<Output = ()> + 'static>(
 async fn serve(options: Options, stop: impl Future<Output = ()>) -> Result<()> {
     let dialer = Dialer::new(&options)?;
     let (listener, address) = options.listen()?;
+    traced::name_gateway(options.region.as_deref(), address);
     let list = List::open(&options.list_for(address)?)?;
     let calls = Calls::new(list.clone(), options.provisional_reads);
     let gateway = Rc::new(Gateway::new(calls.into(), Cluster::new(dialer, &options, list)));

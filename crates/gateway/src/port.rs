@@ -81,6 +81,7 @@ impl Backend for Gateway {
     const ROUTES_FOREIGN_CALLS: bool = true;
     const FOLLOWS_ANSWERS: bool = true;
     const KEEPS_WATCHED_KEYS: bool = true;
+    const OWN_TIME: quorate_trace::Wait = quorate_trace::Wait::Gateway;
 
     fn guard(&self) -> &Guard<NoTokens> {
         &self.guard
@@ -116,6 +117,11 @@ impl Backend for Gateway {
 
     async fn route(&self, request: Request<Body>, _: Option<NoTokens>) -> Result<Response<Body>, Status> {
         match request.uri().path() {
+            // Programs that are written for Google's emulator wait for this, so it succeeds only once their calls would.
+            "/" if request.method().is_safe() => match self.readiness() {
+                Ok(()) => Ok("Ok\n".into_response()),
+                Err(why) => Err(Status::unavailable(format!("not ready: {why}"))),
+            },
             "/livez" => Ok("alive\n".into_response()),
             "/readyz" => match self.readiness() {
                 Ok(()) => Ok("ready\n".into_response()),

@@ -73,6 +73,7 @@ impl Threads {
         mut arriving: UnboundedReceiver<Accepted>,
     ) {
         spawn_local(quorate_turn::attention::keep_watch());
+        spawn_local(quorate_turn::pulse::keep());
         let (mut connections, mut tick) = (JoinSet::new(), interval(MEASURE_EVERY));
         tick.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut last, mut unready, mut busy) = ((Instant::now(), thread_time()), Instant::now(), 0.0);

@@ -103,6 +103,7 @@ impl WorkerRequest {
         peer: NodeId,
         deadline: Instant,
     ) -> Result<A, AttemptError> {
+        let _waiting = quorate_trace::wait(quorate_trace::Wait::Peer);
         client.call(peer, self, self.size(), deadline).await.map_err(attempt_error)?
     }
 
@@ -113,6 +114,7 @@ impl WorkerRequest {
         peer: NodeId,
         life: WriteLife,
     ) -> Result<A, AttemptError> {
+        let _waiting = quorate_trace::wait(quorate_trace::Wait::Peer);
         client.call_until(peer, self, self.size(), life.expires()).await.map_err(attempt_error)?
     }
 

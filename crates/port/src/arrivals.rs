@@ -195,7 +195,10 @@ impl Arrivals {
         }
         let now = uptime();
         let is_late = now.since(state.unread_since.unwrap_or(state.round_since)) >= MEASURE_AFTER;
-        let silence = is_late.then(|| read_silence(socket)).flatten().unwrap_or_default();
+        let silence = (is_late || quorate_trace::delays::is_thread_late())
+            .then(|| read_silence(socket))
+            .flatten()
+            .unwrap_or_default();
         // The clock is read after the socket, or a pause between the two would count twice.
         state.all_arrived_by = Instant(uptime().0.saturating_sub(silence.as_micros() as u64));
         if state.dammed_at.is_none()

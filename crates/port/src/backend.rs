@@ -50,6 +50,8 @@ pub trait Backend: 'static {
     const FOLLOWS_ANSWERS: bool = false;
     /// Whether a watch keeps its request for as long as it lasts.
     const KEEPS_WATCHED_KEYS: bool = false;
+    /// What a call's time counts for while it waits for nothing else.
+    const OWN_TIME: quorate_trace::Wait = quorate_trace::Wait::Other;
 
     /// What shares the thread's time among connections, if anything does.
     fn admission(&self) -> Option<&Admission> {

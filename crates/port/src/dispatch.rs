@@ -92,7 +92,8 @@ impl<B: Backend> Dispatcher<B> {
         delivery: Option<&Delivery<'_>>,
     ) -> Result<Bytes, Status> {
         let failure = failure_on(delivery, head.text(":path").unwrap_or_default(), &head);
-        self.answer_grpc(head, incoming, waited, delivery).await.map_err(failure)
+        let observed = self.observe(head.text(":path").unwrap_or_default(), &head);
+        observed.answer(pin!(self.answer_grpc(head, incoming, waited, delivery)), failure).await
     }
 
     /// The limit of a call to this path, whose head is read now and may have `waited` so long in the socket.
@@ -248,6 +249,7 @@ impl<B: Backend> Dispatcher<B> {
         if method.writes() {
             call.deadline = self.deadline_of_write(call.deadline, waited).await?;
         }
+        quorate_trace::with_current(|trace| trace.note_request(&call.request));
         let (library, read) = (call.caller.library, method.reads().then(|| call.request.clone()));
         call.delivery.inspect(|it| it.is_examined.set(true));
         let answer = tokio::select! {
@@ -314,7 +316,9 @@ impl<B: Backend> Dispatcher<B> {
                 failure_on(delivery, request.uri().path(), request.headers()),
                 rest::Encoding::of(request.headers()),
             );
-            return rest::respond(encoding, self.over_rest(request, waited, delivery).await.map_err(failure));
+            let observed = self.observe(request.uri().path(), request.headers());
+            let answer = observed.answer(pin!(self.over_rest(request, waited, delivery)), failure).await;
+            return rest::respond(encoding, answer);
         }
         self.route(request).await.unwrap_or_else(|status| {
             let mut refusal = as_text(&status);

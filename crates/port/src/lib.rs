@@ -18,6 +18,7 @@ mod inflate;
 mod limits;
 mod listener;
 pub mod metrics;
+pub mod observed;
 pub mod rest;
 mod sequels;
 pub mod tasks;

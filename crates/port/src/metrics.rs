@@ -1,4 +1,4 @@
-//! How long clients' calls take, and how they fail. This is the only measuring on a request's path:
+//! How long clients' calls take, and how they fail. It costs a request
 //! two readings of the clock, and a count that the worker keeps to itself until the end of its connection's round.
 
 use std::sync::LazyLock;
@@ -22,7 +22,8 @@ pub const BUCKETS_MS: [f64; 36] = [
 ];
 
 /// The failures that are ours, as opposed to a client's mistake or a conflict.
-const OUR_FAULT: [Code; 4] = [Code::Unavailable, Code::DeadlineExceeded, Code::Internal, Code::Cancelled];
+pub(crate) const OUR_FAULT: [Code; 4] =
+    [Code::Unavailable, Code::DeadlineExceeded, Code::Internal, Code::Cancelled];
 
 struct Meters {
     reads: Histogram,
@@ -62,6 +63,7 @@ pub fn flush() {
 /// Records a warm read that `took` so long.
 pub fn note_warm_read(took: Duration) {
     WARM_READS.with(LocalIntCounter::inc);
+    quorate_trace::ledger::note_call(false, quorate_trace::Spent::on(quorate_trace::Wait::Other, took));
     note_read(took);
 }
 

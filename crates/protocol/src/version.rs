@@ -36,6 +36,8 @@ pub enum Feature {
     ReadsOfMarksAndSharedCommits,
     /// A node refuses the direct commits that a client library may send twice.
     DirectCommitsAreGuarded,
+    /// Nodes ask each other who makes their load.
+    Top,
 }
 
 impl Feature {

@@ -7,6 +7,7 @@ use std::fmt::Display;
 use std::io::{self, ErrorKind, Write};
 
 use anyhow::{Context, Result};
+pub use quorate_trace::is_control;
 use serde::Serialize;
 
 /// Prints a line of a command's result. Unlike `println!` it never panics.
@@ -23,12 +24,6 @@ macro_rules! remark {
 }
 
 pub(crate) use {remark, say};
-
-/// Whether a terminal would obey the character, or reorder a line for it, instead of showing it.
-pub fn is_control(letter: char) -> bool {
-    letter.is_control()
-        || matches!(letter, '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
-}
 
 /// Writes control characters, except line feeds and tabs, as JSON escapes. JSON keeps its meaning.
 pub fn printable(text: &str) -> String {

@@ -72,6 +72,7 @@ impl<R: Replicas> Router<R> {
         if let Heed::Report(_) | Heed::WaitFor(_) = request.read.heed() {
             return Err(Error::Locked(holder));
         }
+        let _waiting = quorate_trace::wait(quorate_trace::Wait::Lock);
         let give_up = deadline.min(Instant::now() + ROUTE_TIMEOUT - WAIT_FOR_INTENT);
         let (tenant, shard) = (request.read.tenant(), self.replicas.shard_of(request.group));
         let failed = |error| held_up(error, deadline, false);
@@ -90,6 +91,7 @@ impl<R: Replicas> Router<R> {
         is_large: bool,
         life: WriteLife,
     ) -> Result<Outcome, Error> {
+        let _waiting = quorate_trace::wait(quorate_trace::Wait::Lock);
         let (rest, mut tries) = (WriteLife::received(life.expires()), 0usize);
         let failed = |error| held_up(error, life.deadline(), true);
         loop {

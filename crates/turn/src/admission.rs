@@ -153,6 +153,7 @@ impl Admission {
             (Decision::Admitted(grant), _) => Ok(Permit { cell: cell.clone(), grant: Some(grant) }),
             (Decision::Rejected(rejected), _) => Err(count_refusal(rejected)),
             (Decision::Queued, answer) => {
+                let _queued = quorate_trace::wait(quorate_trace::Wait::Queue);
                 let answer = answer.expect("a queued request has a waiter").await;
                 answer.expect("every waiter is answered").map_err(count_refusal)
             }
@@ -290,7 +291,9 @@ impl Admission {
 /// A client's call runs in its connection's task, which can wait for seconds if the connection is in one of the slow
 /// classes. Work that takes a permit of the whole node must not keep it meanwhile, so it goes through here.
 pub async fn in_own_task<T: 'static>(work: impl Future<Output = T> + 'static) -> T {
-    AbortOnDropHandle::new(spawn_local(work)).await.expect("only its handle can end the task")
+    AbortOnDropHandle::new(spawn_local(quorate_trace::inherit()(work)))
+        .await
+        .expect("only its handle can end the task")
 }
 
 #[cfg(test)]

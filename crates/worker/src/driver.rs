@@ -243,7 +243,10 @@ impl Driver {
         });
         match answer {
             Ok(answer) => answer,
-            Err(later) => later.await.unwrap_or(Answer::Unavailable { silent: RegionSet::NONE }),
+            Err(later) => {
+                let _waiting = quorate_trace::wait_for_consensus();
+                later.await.unwrap_or(Answer::Unavailable { silent: RegionSet::NONE })
+            }
         }
     }
 

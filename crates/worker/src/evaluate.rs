@@ -26,10 +26,10 @@ use quorate_protocol::Tenant;
 use quorate_storage::{Error, Reach, Store, View};
 
 use crate::long_read::read_at_length;
-use crate::{AttemptError, Permit, ReadRequest, Worker};
+use crate::{AttemptError, Permit, ReadRequest, Worker, costs};
 
 /// The most work that a read may do on a thread that others are waiting for, in about nanoseconds.
-const SHORT: u64 = 256 << 10;
+pub(crate) const SHORT: u64 = 256 << 10;
 /// Up to this much work is free of charge. A project that is in debt gets no more than this on such a thread.
 pub(crate) const ORDINARY: u64 = 96 << 10;
 /// A read may have fetched one large entity before it finds that it is too long.
@@ -42,7 +42,7 @@ const HURRY_AFTER: Duration = Duration::from_millis(500);
 /// An expensive read that has no thread by then is refused, in time for its client to hear why.
 const MAX_WAIT: Duration = Duration::from_secs(3);
 /// What sending one byte of a reply costs the workers, in nanoseconds.
-const NANOS_PER_REPLY_BYTE: u64 = 2;
+pub(crate) const NANOS_PER_REPLY_BYTE: u64 = 2;
 /// A larger reply is counted by its bytes. The memory of smaller ones is bounded by the number of requests in
 /// progress.
 pub const LARGE_REPLY: usize = 16 << 10;
@@ -129,7 +129,9 @@ impl Worker {
             Ok(done) => done,
             Err(view) => {
                 let attempt = self.attempt(request, view);
-                self.or_fail(self.shared.pools.reads.run(move || attempt.run(&Meter::allowing(short))).await)?
+                let read = move || costs::time_cold_read(|| attempt.run(&Meter::allowing(short)));
+                let _waiting = quorate_trace::wait(quorate_trace::Wait::Disk);
+                self.or_fail(self.shared.pools.reads.run(read).await)?
             }
         };
         let work =
@@ -195,7 +197,9 @@ impl Worker {
         for class in [Class::MediumRead, Class::LongRead] {
             let attempt = attempt();
             let asked = Request::new(class, request.read.tenant()).holding(request.read.size()).by(start_by);
+            let bill = costs::Bill::of(self, request);
             let done = self.run_in_background(asked, move |is_abandoned| {
+                let bill = bill.open();
                 let began = Instant::now();
                 let time = deadline.saturating_duration_since(began);
                 let owner = || match pace(began.elapsed(), time) {
@@ -208,6 +212,7 @@ impl Worker {
                     Class::MediumRead => attempt.run(&Meter::new(MEDIUM, &owner)),
                     _ => attempt.run_by(|view, read| read_at_length(view, read, &owner, &mut beside)),
                 };
+                bill.close(beside);
                 (done, beside)
             });
             let (done, beside) = done.await?;

@@ -65,7 +65,8 @@ impl SyncRequests {
                     _ = self.requests.try_recv();
                 }
                 began = Instant::now();
-                let stamps = store.sync().and_then(|stamps| Ok(counter.raise(&stamps).map(|()| stamps)?));
+                let stamps = quorate_trace::delays::time_sync(|| store.sync())
+                    .and_then(|stamps| Ok(counter.raise(&stamps).map(|()| stamps)?));
                 let took = began.elapsed();
                 syncs.observe(took.as_secs_f64());
                 report(stamps, took);

@@ -64,6 +64,7 @@ impl Worker {
         if let Heed::Report(_) = heed {
             return Err(AttemptError::Locked(holder));
         }
+        let _waiting = quorate_trace::wait(quorate_trace::Wait::Lock);
         let line = self.lines.of(group);
         let release = async {
             let _first = line.lock().await;

@@ -91,6 +91,7 @@ impl Worker {
         };
         let (done, took) = self.shared.pools.long_jobs.run(run).await;
         self.admission().charge_long_apply(tenant, took);
+        group.inspect(|&group| crate::costs::note_long_apply(self.options(), tenant, group, took));
         match done {
             Some(Ok(done)) => driver.tell(|host, now| host.done(now, done)),
             Some(Err(error)) => self.shared.failure.report(error),

@@ -22,6 +22,7 @@
 mod barrier;
 mod close;
 mod commit;
+mod costs;
 mod counter;
 mod driver;
 mod earlier;

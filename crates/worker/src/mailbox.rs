@@ -173,8 +173,9 @@ impl<T: 'static> PerWorker<T> {
             }
             None => _ = sender.send(result),
         };
+        let for_the_same_call = quorate_trace::inherit();
         self.post(worker, move |value| {
-            let mut work = Box::pin(unconstrained(start(value)));
+            let mut work = Box::pin(unconstrained(for_the_same_call(start(value))));
             match work.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
                 Poll::Ready(result) => answer(sender, result),
                 Poll::Pending => drop(spawn_local(async move {

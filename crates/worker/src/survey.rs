@@ -77,8 +77,10 @@ impl Worker {
         deadline: Instant,
     ) -> Result<Survey, AttemptError> {
         let partition = self.options().partition_of(*request.range.start());
-        let survey =
-            move |worker: Rc<Worker>| async move { worker.survey_own_shard(request, time, deadline).await };
+        let survey = move |worker: Rc<Worker>| async move {
+            let (tenant, shape) = (request.read.tenant(), quorate_entity::Outline::named("scan of groups"));
+            crate::costs::of_search(tenant, shape, worker.survey_own_shard(request, time, deadline)).await
+        };
         self.shared.owners.call(partition, survey).await
     }
 

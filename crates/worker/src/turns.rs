@@ -23,7 +23,10 @@ impl Place<'_> {
         let check = |answer| if answer == Answer::Readable { Ok(()) } else { Err(answer) };
         let turn =
             self.driver.ask(None, |host, now, ticket| host.take_turn(now, ticket, self.group, self.turn));
-        let both = tokio::try_join!(biased; async { check(fresh.await) }, async { check(turn.await) });
+        let both = tokio::try_join!(biased; async { check(fresh.await) }, async {
+            let _waiting = quorate_trace::wait(quorate_trace::Wait::Lock);
+            check(turn.await)
+        });
         both.err().unwrap_or(Answer::Readable)
     }
 

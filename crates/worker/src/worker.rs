@@ -122,6 +122,7 @@ impl Worker {
         spawn_local(worker.clone().run(end_of_turn));
         spawn_local(worker.clone().admit_in_turns());
         spawn_local(crate::attention::keep_watch());
+        spawn_local(quorate_turn::pulse::keep());
         worker.drivers().for_each(|driver| worker.start_vigil(driver));
         worker
     }
@@ -226,6 +227,7 @@ impl Worker {
             // The work counts as in progress until its result is taken, so that results cannot pile up.
             _ = sender.send((result, permit));
         });
+        let _work = quorate_trace::wait(quorate_trace::Wait::Work);
         Ok(result.await.expect("a pool does all its work").0)
     }
 
@@ -234,6 +236,7 @@ impl Worker {
         &self,
         step: impl FnOnce() -> T + Send + 'static,
     ) -> T {
+        let _work = quorate_trace::wait(quorate_trace::Wait::Work);
         self.shared.pools.expensive.run(step).await
     }
 

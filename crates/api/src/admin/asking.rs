@@ -30,6 +30,8 @@ pub enum Question {
     Watch { groups: Vec<GroupId>, length: Duration },
     Remains { group: GroupId, is_saved: bool },
     GiveUp { group: GroupId },
+    // Since version 14.
+    Top { rows: usize },
 }
 
 /// Reads on a thread that may block, if this node's copy of `group`'s shard is one to go by.

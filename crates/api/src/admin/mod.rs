@@ -11,6 +11,7 @@ mod lost;
 mod status;
 pub(crate) mod symptoms;
 mod tokens;
+pub mod top;
 mod verify;
 
 use std::sync::Arc;
@@ -53,6 +54,7 @@ pub(crate) fn routes(node: &Arc<Node>) -> Router<Arc<Node>> {
     });
     Router::new()
         .route("/admin/status", get(status::of_cluster))
+        .route("/admin/top", get(top::of_cluster))
         .route("/admin/cluster", get(cluster::progress).post(cluster::order))
         .route("/admin/upgrade", get(cluster::plan_upgrade).post(cluster::upgrade))
         .route("/admin/salvage", get(cluster::damage).post(cluster::salvage))
@@ -69,6 +71,7 @@ pub(crate) fn routes(node: &Arc<Node>) -> Router<Arc<Node>> {
 async fn answer(node: &Arc<Node>, question: Question) -> Bytes {
     match question {
         Question::Status => encode(Ok(status::of_node(node).await)),
+        Question::Top { rows } => encode(Ok(top::of_node(node, rows).await)),
         Question::Log { group, limit } => encode(group::of_replica(node, group, limit).await),
         Question::Compare { group } => {
             node.compare_replicas(group).await;

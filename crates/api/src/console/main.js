@@ -7,6 +7,7 @@ import { SLOTS_SHOWN, groupLog, hotGroups, hotTable } from "./groups.js";
 import { Model } from "./model.js";
 import { nodeTable } from "./nodes.js";
 import { map, regionTable, troubles, verdict } from "./regions.js";
+import { TOP_ROWS, topView } from "./top.js";
 
 const POLL_MS = 1000;
 /** Each poll asks every node, so a large cluster is polled less often. */
@@ -65,8 +66,18 @@ async function poll() {
     document.body.classList.add("stale");
     show("verdict", pill("bad", `This node does not answer, so these figures are old. Try another's console (${error.message})`));
   }
+  setTimeout(poll, began + pollInterval() - performance.now());
+}
+
+function pollInterval() {
   const nodes = status?.regions.flatMap((region) => region.nodes).length ?? 0;
-  setTimeout(poll, began + Math.max(POLL_MS, nodes * POLL_MS_PER_NODE) - performance.now());
+  return Math.max(POLL_MS, nodes * POLL_MS_PER_NODE);
+}
+
+/** It shows keys, and so can be refused while the rest of the page works. */
+async function pollTop() {
+  if (!document.hidden) show("top", await call(`/admin/top?rows=${TOP_ROWS}`).then(topView, (error) => el("p", { class: "quiet" }, error.message)));
+  setTimeout(pollTop, 2 * pollInterval());
 }
 
 /** Runs what a person asked for, and shows why if it fails. */
@@ -116,3 +127,4 @@ document.getElementById("data").addEventListener("click", ({ target: { dataset }
 
 addEventListener("hashchange", () => act(refreshLog));
 poll();
+pollTop();

@@ -1,4 +1,4 @@
-//! The console at `/`: a page that draws what `/admin/status` and `/admin/log` say. Those ask each
+//! The console at `/`: a page that draws what `/admin/status`, `/admin/top` and `/admin/log` say. Those ask each
 //! node directly, so it needs no majority. All its files are in the binary.
 
 use std::sync::Arc;
@@ -19,7 +19,7 @@ use tokio::net::UnixStream;
 use crate::admin::asking::{Refusal, bad_request};
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 10] = [
+const FILES: [(&str, &str, &str); 11] = [
     ("/", "text/html; charset=utf-8", include_str!("index.html")),
     ("/console/style.css", "text/css; charset=utf-8", include_str!("style.css")),
     ("/console/main.js", SCRIPT, include_str!("main.js")),
@@ -28,6 +28,7 @@ const FILES: [(&str, &str, &str); 10] = [
     ("/console/regions.js", SCRIPT, include_str!("regions.js")),
     ("/console/groups.js", SCRIPT, include_str!("groups.js")),
     ("/console/nodes.js", SCRIPT, include_str!("nodes.js")),
+    ("/console/top.js", SCRIPT, include_str!("top.js")),
     ("/console/data.js", SCRIPT, include_str!("data.js")),
     ("/console/demo.js", SCRIPT, include_str!("demo.js")),
 ];

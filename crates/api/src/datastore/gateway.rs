@@ -76,7 +76,7 @@ impl Datastore {
         match result {
             Ok(reply) => {
                 let source = method.reads().then(|| self.router.only_source_since(began)).flatten();
-                Answer { result: Ok(reply), report: Report { fate, ticket }, source, version }
+                Answer { result: Ok(reply), report: Report { fate, ticket }, source, version, spent: None }
             }
             Err(status) => Answer { report: Report { fate, ticket: None }, ..Answer::refusal(status) },
         }

@@ -194,6 +194,7 @@ impl Datastore {
             pass.map_or(Ok(()), |pass| pass.grant.check(Access::Read, Some(project)))?;
             let tenant = tenant_of(project.as_bytes());
             admission.note_project(tenant);
+            quorate_trace::ledger::note_project(tenant, project);
             // Under overload many calls only wait and are refused, so none is decoded before it is admitted.
             let holds = TASK_BYTES + bytes.len().min(LARGE_CALL_BYTES);
             let request = Request::new(Class::Call, tenant).holding(holds).costing(1);

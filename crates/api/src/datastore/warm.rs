@@ -59,6 +59,7 @@ impl Datastore {
         pass.map_or(Ok(()), |pass| pass.recheck_for_result(false)).ok()?;
         self.router.note_answer();
         note_warm_read(began.elapsed());
+        quorate_trace::ledger::note_project(tenant, project);
         Some((tenant, message))
     }
 }

@@ -278,6 +278,7 @@ impl<'a> Conversation<'a> {
                 report: Report::default(),
                 source: None,
                 version: None,
+                spent: None,
             }),
             Some(charge),
         );
@@ -347,9 +348,9 @@ impl<'a> Conversation<'a> {
                 Err(no_such_watch())
             }
             (_, Err(why)) => Err(why.clone()),
-            (Some(Request::Call { order, expires, stamps, origin, needs }), Ok(charge)) => {
+            (Some(Request::Call { order, expires, stamps, origin, needs, traced }), Ok(charge)) => {
                 let order = Order { needs: needs.unwrap_or_default(), ..order.into_owned() };
-                self.call(order, expires, stamps, origin, charge).await
+                self.call(order, expires, stamps, origin, traced, charge).await
             }
             (None, _) => Err(Status::unimplemented(
                 "this node does not understand the gateway. Nothing was done. Upgrade the nodes.",
@@ -378,6 +379,7 @@ impl<'a> Conversation<'a> {
         expires: Instant,
         stamps: Stamps,
         origin: Option<quorate_protocol::RegionId>,
+        traced: Option<wire::Traced>,
         charge: &mut Charge,
     ) -> Result<Reply, Status> {
         let (Dispatcher { backend, connection, credit, .. }, method) = (self.dispatcher, order.method);
@@ -386,8 +388,12 @@ impl<'a> Conversation<'a> {
         charge.bill(tenant);
         credit.note_call(tenant);
         let _committing = method.writes().then(|| connection.begin_commit());
-        let answer = backend.datastore.serve_gateway(order, pass.as_ref(), expires, stamps, origin).await;
-        self.dispatcher.note_outcome(answer.result.as_ref().map_or_else(|why| why.0.into(), |_| Code::Ok));
+        let mut observed = crate::admin::top::observe_step(&order, traced);
+        let serving = backend.datastore.serve_gateway(order, pass.as_ref(), expires, stamps, origin);
+        let mut answer = observed.trace().scope(serving).await;
+        let code = answer.result.as_ref().map_or_else(|why| why.0.into(), |_| Code::Ok);
+        answer.spent = observed.end(code);
+        self.dispatcher.note_outcome(code);
         if let Ok(reply) = &answer.result {
             // A refusal says that nothing was done, so only the reply of a read may be dropped.
             charge

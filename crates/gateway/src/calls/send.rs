@@ -146,12 +146,14 @@ impl<N: Nodes> Call<'_, N> {
         let may_hedge = (order.method.reads() || order.step != Step::Plain)
             && order.size() <= MAX_HEDGED_BYTES
             && !order.takes_locks;
+        let on_its_way = quorate_trace::wait(quorate_trace::Wait::Transit);
         let (group, sent) = match to {
             To::Group(group) => (group, self.nodes.to_group(group, order, may_hedge, limit).await),
             To::Home(home) => {
                 (Some(home.group), self.nodes.to_home(home.node, home.group, order, limit).await)
             }
         };
+        drop(on_its_way);
         // A step whose time has run out, here or at a node, is put down to the client's deadline if that is near. Nothing else
         // makes a call fail with that code, after which most libraries do not try again.
         let left = || self.deadline.saturating_duration_since(self.nodes.now());

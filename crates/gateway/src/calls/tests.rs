@@ -55,7 +55,7 @@ impl Script {
         let node = NodeId { region: RegionId::new(0), number: 0 };
         Ok(Answered {
             node,
-            answer: quorate_call::Answer { result, report, source: None, version: None },
+            answer: quorate_call::Answer { result, report, source: None, version: None, spent: None },
             has_strays: false,
         })
     }

@@ -125,6 +125,7 @@ impl<'a> Copies<'a> {
         };
         self.is_in_doubt |= answer.is_none();
         let (peer, _, process, sent) = self.running.swap_remove(place);
+        quorate_trace::with_current(|it| it.note_answer(&peer.name, answer.as_ref().and_then(|it| it.spent)));
         if let (Some(sight), Some(Answer { result: Ok(_), source, .. })) = (&self.order.sight, &answer) {
             self.cluster.shown.note(sight, (process, *source), sent, uptime());
         }
@@ -360,6 +361,7 @@ impl Cluster {
             origin: self.known.home.get(),
             expires: peer.state.borrow().readings.translate(expires),
             stamps,
+            traced: crate::traced::of_current_call(now),
         }
     }
 

@@ -62,6 +62,7 @@ async fn converse(
                 report: Report { fate, ticket: None },
                 source: None,
                 version: None,
+                spent: None,
             })
         };
         let reply = match (request, habit) {

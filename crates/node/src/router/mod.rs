@@ -185,6 +185,7 @@ impl Router {
     ) -> Option<Bytes> {
         self.replicas().directory.member(to)?;
         let (size, question) = (question.len(), WorkerRequest::Transaction(question));
+        let _waiting = quorate_trace::wait(quorate_trace::Wait::Peer);
         let asking = self.replicas().client.call_until(to, &question, size, expires);
         let answer: Result<Bytes, AttemptError> =
             tokio::time::timeout(expires.since(uptime()), asking).await.ok()?.ok()?;

@@ -6,6 +6,7 @@ pub mod index;
 pub mod prepare_move;
 pub mod restore_store;
 pub mod status;
+pub mod top;
 pub mod verify;
 pub mod vouch;
 

@@ -59,6 +59,7 @@ async fn a_read_is_warm_only_while_its_node_holds_a_lease() {
         // The node has this machine's clock.
         let (now, elapsed) = (uptime(), Duration::from_millis(600));
         let call = Request::Call {
+            traced: None,
             needs: None,
             origin: None,
             stamps: [(
@@ -103,6 +104,7 @@ async fn a_node_takes_no_step_that_is_late_or_early_or_that_names_another_group(
         let order =
             Order { step, ..Order::plain(Method::Commit, Library::None, request.encode_to_vec().into()) };
         let call = Request::Call {
+            traced: None,
             needs: None,
             origin: None,
             stamps: Default::default(),

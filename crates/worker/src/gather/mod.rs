@@ -140,7 +140,10 @@ impl Worker {
         deadline: Instant,
     ) -> Result<Gathering, AttemptError> {
         self.check_in_service()?;
-        Ok(self.try_gather(request, logs, now, deadline).await?.unwrap_or_else(Gathering::Declined))
+        let (query, gathering) = (&request.query, self.try_gather(request, logs, now, deadline));
+        Ok(crate::costs::of_search(query.tenant(), query.outline(), gathering)
+            .await?
+            .unwrap_or_else(Gathering::Declined))
     }
 
     /// Lets a session go before it expires.

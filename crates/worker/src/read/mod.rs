@@ -83,10 +83,17 @@ impl Worker {
         request: &Arc<ReadRequest>,
         deadline: Instant,
     ) -> Result<ReadResult, AttemptError> {
-        let mut result = match request.consistency {
-            Consistency::Provisional(_) => Box::pin(self.read_provisionally(request, deadline)).await?,
-            _ => self.read_own_group(request, deadline).await?,
+        let result = match request.consistency {
+            Consistency::Provisional(_) => Box::pin(self.read_provisionally(request, deadline)).await,
+            _ => self.read_own_group(request, deadline).await,
         };
+        crate::costs::note_read(
+            self.options(),
+            request.group,
+            &request.read,
+            result.as_ref().ok().map(|it| &it.0),
+        );
+        let mut result = result?;
         if self.may_follow_lost_writes(request.group, &request.read, &result.0) {
             result.0 = result.0.out_of_range(&request.read);
         }

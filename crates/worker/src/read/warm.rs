@@ -49,6 +49,8 @@ impl Worker {
             && reply.answers(read);
         self.meters.borrow_mut().reads += usize::from(is_answered);
         reply.holds_until = self.closed_for(group, plan.freshness);
-        is_answered.then_some(reply)
+        is_answered
+            .then_some(reply)
+            .inspect(|it| crate::costs::note_read(self.options(), group, read, Some(it)))
     }
 }

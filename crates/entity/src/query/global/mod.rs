@@ -26,7 +26,7 @@ pub use straddle::{Side, Straddle};
 pub use within::Change;
 
 use super::parse::Extent;
-use super::{Aggregation, Explain, Habits, Listing, Query};
+use super::{Aggregation, Explain, Habits, Listing, Outline, Query};
 use crate::mask::Mask;
 use crate::message::{Key, Partition};
 use crate::short_bytes::ShortBytes;
@@ -156,6 +156,14 @@ impl GlobalQuery {
     /// The kind of the stored entities that it looks at, unless it looks at all.
     fn stored_kind(&self) -> Option<&str> {
         self.query().kind.as_deref().filter(|_| self.metadata().is_none())
+    }
+
+    /// Its shape.
+    pub fn outline(&self) -> Outline<'_> {
+        match &self.asked {
+            Asked::Listing(listing) => Outline::of("query without an ancestor", &listing.query),
+            Asked::Aggregation(it) => Outline::of("aggregation without an ancestor", &it.over.query),
+        }
     }
 
     /// The project that asks.
