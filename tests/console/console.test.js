@@ -112,6 +112,36 @@ test("a group is found by its key, which is never taken for markup", async () =>
   await see('[data-replica="eu-east"] .applied-to', /^1$/);
 });
 
+test("the costliest group and its query are named, as text, and lead to its log", async () => {
+  await put("Reader/<b>bo/Letter/1", "n=1");
+  const gql = "SELECT * FROM `<i>Letter` WHERE __key__ HAS ANCESTOR KEY(Reader, '<b>bo') AND n > 0";
+  const body = JSON.stringify({ gqlQuery: { queryString: gql, allowLiterals: true } });
+  const read = () => fetch(`http://${nodes[1].endpoint}/v1/projects/demo:runQuery`, { method: "POST", headers: { "content-type": "application/json" }, body }).then((it) => it.text());
+  // The view covers only the last seconds, so the reads go on for however long it takes to show them.
+  let isSeen = false;
+  const reading = (async () => {
+    while (!isSeen) await Promise.all(Array.from({ length: 8 }, read));
+  })();
+  try {
+    await see('[data-top="shapes"] td', /^query of <i>Letter where n > \?/);
+    await see('[data-top="projects"] td', /^demo$/);
+    await see('[data-top="shards"] td', nodes[1].name);
+    await see('[data-top="nodes"] td', "eu-east-1");
+    // The rows change places, so the link is found and followed in one step.
+    await page.waitForFunction(() => {
+      const link = [...document.querySelectorAll('[data-top="groups"] a')].find((it) => it.textContent === "Reader/<b>bo");
+      link?.click();
+      return link;
+    });
+    assert.equal(await page.locator("#top :is(b, i)").count(), 0);
+    await see("#log b", "Reader/<b>bo");
+    if (process.env.SCREENSHOTS) await page.locator("#top").screenshot({ path: join(process.env.SCREENSHOTS, "top.png") });
+  } finally {
+    isSeen = true;
+    await reading;
+  }
+});
+
 test("nodes show their disks", () => see('[data-node="eu-east-1"]', /ready[\d,]+[\d.]+ [kM]?B[\d.]+ [MGT]B$/));
 
 test("data is browsed page by page, and stored text stays text", async () => {

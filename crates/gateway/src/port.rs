@@ -117,13 +117,9 @@ impl Backend for Gateway {
 
     async fn route(&self, request: Request<Body>, _: Option<NoTokens>) -> Result<Response<Body>, Status> {
         match request.uri().path() {
-            // Programs that are written for Google's emulator wait for this, so it succeeds only once their calls would.
-            "/" if request.method().is_safe() => match self.readiness() {
-                Ok(()) => Ok("Ok\n".into_response()),
-                Err(why) => Err(Status::unavailable(format!("not ready: {why}"))),
-            },
             "/livez" => Ok("alive\n".into_response()),
-            "/readyz" => match self.readiness() {
+            // Programs that are written for Google's emulator wait for `/`, so it succeeds only once their calls would.
+            "/" | "/readyz" => match self.readiness() {
                 Ok(()) => Ok("ready\n".into_response()),
                 Err(why) => Err(Status::unavailable(format!("not ready: {why}"))),
             },

@@ -55,6 +55,7 @@ mod serve;
 mod slips;
 mod spanning;
 mod surroundings;
+mod top;
 mod upgrades;
 mod watches;
 mod workers;

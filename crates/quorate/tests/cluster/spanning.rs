@@ -384,5 +384,6 @@ async fn known_issue_3073_every_read_of_an_aborted_transaction_is_told_the_reaso
         Ok((read(2).await.unwrap_err(), read(3).await.unwrap_err()))
     })
     .await;
-    assert_eq!(first.message(), second.message(), "known issue 3073: only the first is");
+    let [first, second] = [&first, &second].map(|error| crate::top::split_id(error).0);
+    assert_eq!(first, second, "known issue 3073: only the first is");
 }
