@@ -173,6 +173,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Every millisecond of a transaction](speed/every-millisecond-of-a-transaction.md). Nothing waits for a window at a node that has time.
 - [Every read has a budget, and every project a share](speed/expensive-reads.md). Budgets for reads, and what one project may take of a node.
 - [Fifteen servers](speed/fifteen-servers.md). A twelfth of the peak, with its faults.
+- [Finding the cause of slow calls](speed/finding-the-cause-of-slow-calls.md). A trace that follows each call, and a ledger of fixed size, in place of labels on metrics.
 - [Five servers through gateways](speed/five-servers-through-gateways.md). What limits five real machines, now that one machine carries 7,000 writes a second?
 - [Large commits, long queries and HTTP/1.1, beside c64d4c4](speed/large-calls-and-http-1.md). Whether rebuilding the ordinary calls had slowed the others.
 - [Large requests give way, before they are read](speed/large-requests-give-way.md). A flood of megabytes took small writes down with it.

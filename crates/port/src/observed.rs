@@ -2,6 +2,7 @@
 
 use std::pin::Pin;
 use std::sync::LazyLock;
+use std::sync::mpsc::{SyncSender, sync_channel};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -24,6 +25,7 @@ const SLOW: Duration = Duration::from_millis(500);
 const SLOW_READ: Duration = Duration::from_millis(200);
 /// In each of the ledger's periods, so many calls of each [`Sort`] are logged whatever they took.
 const LOGGED: [u32; 4] = [3, 3, 10, 20];
+const MAX_UNWRITTEN_LINES: usize = 128;
 /// What an error ends with, before its call's id and a bracket.
 const NAMING: &str = " (call ";
 
@@ -108,7 +110,7 @@ impl Observed {
         let left_out = sort.and_then(|sort| sample(sort, ended.took()));
         if is_slowest || left_out.is_some() {
             let call = describe(method, tag, code, &ended);
-            left_out.inspect(|&left_out| log(&call, has_failed, left_out));
+            left_out.inspect(|&left_out| log_later((call.clone(), has_failed, left_out)));
             is_slowest.then(|| ledger::keep_slowest(method.writes(), call));
         }
         Some(ended.spent)
@@ -160,7 +162,23 @@ fn describe(method: Method, tag: Tag, code: Code, ended: &Ended) -> SlowCall {
     }
 }
 
-fn log(call: &SlowCall, has_failed: bool, left_out: u64) {
+/// A call, whether it has failed, and how many of its sort have been left out before it.
+type Line = (SlowCall, bool, u64);
+
+/// Calls are slow when the disk is, and the log may be on that disk. So an event loop never writes these lines itself.
+fn log_later(line: Line) {
+    static LINES: LazyLock<SyncSender<Line>> = LazyLock::new(|| {
+        let (sender, lines) = sync_channel(MAX_UNWRITTEN_LINES);
+        let thread = std::thread::Builder::new().name("quorate-slow-log".into());
+        if let Err(why) = thread.spawn(|| lines.into_iter().for_each(log)) {
+            tracing::warn!(%why, "cannot start a thread, so no slow call will be logged");
+        }
+        sender
+    });
+    _ = LINES.try_send(line);
+}
+
+fn log((call, has_failed, left_out): Line) {
     tracing::info!(
         call = %call.tag.id,
         traceparent = call.tag.parent.map(tracing::field::display),

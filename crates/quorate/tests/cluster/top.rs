@@ -121,22 +121,23 @@ async fn the_id_in_an_error_and_the_traceparent_are_in_the_logs_of_the_gateway_a
     let entity = pb::Entity { key: Some(hostile_key(&[])), ..Default::default() };
     let update =
         pb::Mutation { operation: Some(pb::mutation::Operation::Update(entity)), ..Default::default() };
+    let mut ids = Vec::new();
+    // The log is a sample, and a line may be written after its call's answer.
     let is_in_both_logs = async || {
         let mut request = crate::open::outside_a_transaction(vec![update.clone()]);
         request.metadata_mut().insert("traceparent", TRACEPARENT.parse().unwrap());
         let error = connect(&endpoint).commit(request).await.unwrap_err();
-        let logged =
-            |log: &Path| line_with(log, split_id(&error).1).filter(|it| it.contains("outcome=NotFound"));
-        let (Code::NotFound, Some(own), Some(of_node)) =
-            (error.code(), logged(&log), rig.nodes.iter().find_map(|it| logged(&it.log)))
-        else {
-            return false;
+        ids.extend((error.code() == Code::NotFound).then(|| split_id(&error).1.to_owned()));
+        let lines = |id: &String| {
+            Some([line_with(&log, id)?, rig.nodes.iter().find_map(|node| line_with(&node.log, id))?])
         };
-        for line in [&own, &of_node] {
-            assert!(line.contains(TRACEPARENT) && line.contains(r#"root="User/ada\\n"#), "{line}");
-            assert!(line.is_ascii() && !line.contains(char::is_control), "{line:?}");
-        }
-        own.contains("consensus ") && own.contains("node=\"us-")
+        ids.iter().filter_map(lines).any(|[own, of_node]| {
+            for line in [&own, &of_node] {
+                assert!(line.contains(TRACEPARENT) && line.contains(r#"root="User/ada\\n"#), "{line}");
+                assert!(line.is_ascii() && !line.contains(char::is_control), "{line:?}");
+            }
+            own.contains("consensus ") && own.contains("node=\"us-")
+        })
     };
     eventually("a commit is logged with its wait for votes", is_in_both_logs).await;
 
