@@ -92,7 +92,9 @@ async fn any_node_names_the_user_and_the_query_that_make_the_load_and_no_metric_
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn only_an_admin_of_all_projects_is_shown_who_makes_the_load() {
     let rig = three_regions(|options| options.secure = true).await;
-    for (name, rights) in ["--access write", "--access admin --project test"].iter().enumerate() {
+    for (name, rights) in
+        ["--access write --project test", "--access admin --project test"].iter().enumerate()
+    {
         let created = rig.command(&format!("token create t{name} {rights} --json"));
         let created: serde_json::Value = serde_json::from_str(&created).unwrap();
         let refused = rig.try_command(&format!("top --token {}", created["token"].as_str().unwrap()));
