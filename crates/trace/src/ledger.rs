@@ -3,13 +3,14 @@
 //! Threads write to books of their own, so they seldom share a lock. A book has a page for the present *period* and one for
 //! the last, and each page has a fixed size, however many users there are. Pages are added up only when somebody asks.
 
+use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::hash::{BuildHasher, Hash};
 use std::ops::Add;
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -29,10 +30,14 @@ const MAX_PROJECT_NAMES: usize = 256;
 
 static BEGAN: LazyLock<Instant> = LazyLock::new(Instant::now);
 static BOOKS: [Mutex<Book>; 32] = [const { Mutex::new(Book([None, None])) }; 32];
+/// The period at the last pulse of any thread. Entries go by this, which spares each a reading of the clock.
+static LAST_PERIOD: AtomicU64 = AtomicU64::new(0);
 static THREADS: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
     static THREAD: usize = THREADS.fetch_add(1, Relaxed);
+    /// The project that this thread has last named, and in which period.
+    static LAST_NAMED: Cell<Option<(Tenant, u64)>> = const { Cell::new(None) };
 }
 
 /// Reads and writes, and what they have cost.
@@ -176,11 +181,15 @@ impl Book {
 
 /// The number of the present period.
 pub fn period() -> u64 {
-    BEGAN.elapsed().as_secs() / PERIOD.as_secs()
+    let period = BEGAN.elapsed().as_secs() / PERIOD.as_secs();
+    if period > LAST_PERIOD.load(Relaxed) {
+        LAST_PERIOD.fetch_max(period, Relaxed);
+    }
+    period
 }
 
 fn write<T>(entry: impl FnOnce(&mut Page) -> T) -> T {
-    entry(BOOKS[THREAD.with(|&it| it % BOOKS.len())].lock().page(period()))
+    entry(BOOKS[THREAD.with(|&it| it % BOOKS.len())].lock().page(LAST_PERIOD.load(Relaxed)))
 }
 
 /// Looks at the recent pages, and returns the time that they cover.
@@ -205,9 +214,13 @@ pub fn note_cost(tenant: Tenant, group: Option<(GroupId, Shard)>, shape: impl Ha
 
 /// Remembers a project's name, of which the replicas know only the hash.
 pub fn note_project(tenant: Tenant, name: &str) {
+    let named = Some((tenant, LAST_PERIOD.load(Relaxed)));
+    if LAST_NAMED.replace(named) == named {
+        return;
+    }
     write(|Page { project_names: names, .. }| {
         if !names.contains_key(&tenant) {
-            // A busy project is soon back.
+            // A busy project is soon back, since calls of others come between its own.
             (names.len() >= MAX_PROJECT_NAMES).then(|| names.clear());
             names.insert(tenant, shown(name));
         }
@@ -232,6 +245,7 @@ pub fn keep_slowest(is_commit: bool, call: SlowCall) {
 
 /// Counts for how long this thread's event loop has `worked` since its last pulse, and how `late` this one is.
 pub fn note_pulse(worked: Duration, late: Duration) {
+    period();
     write(|page| {
         let sums = page.loops.entry(THREAD.with(|&it| it)).or_default();
         *sums = [sums[0] + worked, sums[1] + late];

@@ -1,10 +1,11 @@
 //! The names of a call: its own id, and its caller's place in a distributed trace.
 
+use std::cell::Cell;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// A random number that the port gives each call. A node knows a gateway's call by the gateway's number.
+/// A number that the port gives each call. A node knows a gateway's call by the gateway's number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CallId(pub u64);
 
@@ -64,7 +65,12 @@ pub struct Tag {
 impl Tag {
     /// The tag of a new call, which has this `traceparent` header.
     pub fn new(traceparent: Option<&str>) -> Tag {
-        Tag { id: CallId(rand::random()), parent: traceparent.and_then(Parent::parse) }
+        // An id is no secret. So each thread counts on from a random start, in steps that change all digits.
+        const STEP: u64 = 0x9e37_79b9_7f4a_7c15;
+        thread_local!(static LAST: Cell<u64> = const { Cell::new(0) });
+        let id = if LAST.get() == 0 { rand::random() } else { LAST.get().wrapping_add(STEP) };
+        LAST.set(id);
+        Tag { id: CallId(id), parent: traceparent.and_then(Parent::parse) }
     }
 }
 

@@ -66,7 +66,9 @@ impl Account {
     fn end(&mut self, now: Instant) -> Spent {
         self.settle(now);
         let mut spent = self.spent;
-        spent.explain(Wait::Transit, &self.of_nodes);
+        if self.of_nodes != Spent::default() {
+            spent.explain(Wait::Transit, &self.of_nodes);
+        }
         // An answer that no node accounts for may have lain in the gateway's own socket.
         spent.shift(Wait::Transit, Wait::Gateway, self.late);
         spent
@@ -105,7 +107,7 @@ impl Trace {
     /// Takes in what a node has said of a gateway's step.
     pub fn note_answer(&self, node: &str, spent: Option<Spent>) {
         let mut account = self.0.1.lock();
-        account.of_nodes += spent.unwrap_or_default();
+        spent.into_iter().for_each(|spent| account.of_nodes += spent);
         account.node = Some(node.into());
     }
 
