@@ -213,7 +213,11 @@ async fn a_gateway_passes_on_what_it_does_not_know_but_nothing_of_web_pages_or_o
     let rig = Rig::start_with(|options| options.gateways = true).await;
     let (gateway, node) = (&rig.demo.gateways().await.unwrap()[0].endpoint, &rig.nodes[0].endpoint);
     let (path, json) = ("/v1/projects/test:laterMethod", "Host: localhost\r\nContent-Type: application/json");
-    let body = |answer: String| answer.split_once("\r\n\r\n").unwrap().1.to_owned();
+    // The two differ only in the 16 digits of their calls' ids.
+    let body = |answer: String| {
+        let (words, rest) = answer.split_once("\r\n\r\n").unwrap().1.split_once(" (call ").unwrap();
+        format!("{words}{}", &rest[16..])
+    };
     assert_eq!(body(post(gateway, path, json, "{}").await), body(post(node, path, json, "{}").await));
 
     let channel = tonic::transport::Endpoint::new(format!("http://{gateway}")).unwrap().connect_lazy();
