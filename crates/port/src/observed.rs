@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use quorate_call::Method;
+use quorate_call::cause::{cause_in, caused};
 use quorate_call::fields::Fields;
 use quorate_call::subject::Subject;
 use quorate_trace::ledger::{self, SlowCall};
@@ -200,11 +201,10 @@ fn named(failure: Status, tag: Tag) -> Status {
     let ending = failure.message().strip_suffix(')').and_then(|it| it.rsplit_once(NAMING));
     match ending {
         Some((_, id)) if id.len() == 16 && id.bytes().all(|it| it.is_ascii_hexdigit()) => failure,
-        _ => Status::with_details_and_metadata(
+        _ => caused(
             failure.code(),
             format!("{}{NAMING}{})", failure.message(), tag.id),
-            failure.details().to_vec().into(),
-            failure.metadata().clone(),
+            cause_in(&failure).cloned(),
         ),
     }
 }
