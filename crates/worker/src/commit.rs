@@ -81,7 +81,7 @@ impl Worker {
             let request = CommitRequest { group, txn, is_prepaid, max_result_bytes, origin: Some(origin) };
             return self.pass_commit_on(driver.partition, request, life).await;
         }
-        crate::costs::note_commit(self.options(), tenant, group, cost_of(bytes));
+        crate::costs::note_commit(self.options(), tenant, group, bytes);
         match driver
             .ask(Some(permit), |host, now, ticket| {
                 host.commit(now, ticket, group, txn, origin, deadline_by_boot_clock(life.expires()))

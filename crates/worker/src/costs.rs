@@ -18,6 +18,8 @@ use crate::{Options, ReadRequest, Worker};
 const NANOS_PER_READ: u64 = 15_000;
 /// What all replicas together spend on any commit, beside its bytes.
 const NANOS_PER_COMMIT: u64 = 400_000;
+/// The same for each of its bytes: sending, logging, flushing and compacting it.
+const NANOS_PER_BYTE: u64 = 200;
 
 fn note(options: &Options, tenant: Tenant, group: GroupId, shape: Outline, tally: Tally) {
     ledger::note_cost(tenant, Some((group, group.shard(options.protocol.shards))), shape, tally);
@@ -64,9 +66,9 @@ impl Bill {
     }
 }
 
-/// Counts a commit whose bytes cost so much.
-pub fn note_commit(options: &Options, tenant: Tenant, group: GroupId, of_bytes: Duration) {
-    let tally = Tally { reads: 0, writes: 1, nanos: NANOS_PER_COMMIT + of_bytes.as_nanos() as u64 };
+/// Counts a commit of so many bytes.
+pub fn note_commit(options: &Options, tenant: Tenant, group: GroupId, bytes: usize) {
+    let tally = Tally { reads: 0, writes: 1, nanos: NANOS_PER_COMMIT + NANOS_PER_BYTE * bytes as u64 };
     note(options, tenant, group, Outline::named("commit"), tally);
 }
 

@@ -83,7 +83,7 @@ impl Worker {
                 .owners
                 .run(partition, move |worker, _| worker.start_long_job(partition, tenant, job));
         };
-        let shared = self.shared.clone();
+        let (shared, group) = (self.shared.clone(), job.long_apply_to());
         let run = move || {
             let began = thread_time();
             let done = (!shared.failure.has_happened()).then(|| job.run(&*shared.store));
