@@ -94,8 +94,8 @@ impl Link {
         self.pong.as_ref().is_some_and(|&(_, at)| now.since(at) < SILENCE)
     }
 
-    /// Whether commits are being shed for this link or for the cores. The queue will then soon be short again, and to move leaders and
-    /// end leases would only add to it. Script: leases/full_links_keep_their_leases_and_leaders
+    /// Whether commits are being shed for this link or for the cores. The queue will then soon be short again, and to move leaders
+    /// would only add to it. Script: leases/full_links_keep_their_leases_and_leaders
     fn is_draining(&self, expects_queues: bool) -> bool {
         expects_queues || self.health().is_some_and(|health| health.are_links_full)
     }
@@ -300,7 +300,7 @@ impl Links {
 }
 
 impl Env {
-    /// Script: leases/saturated_regions_keep_their_leases_and_leaders
+    /// Script: leases/saturated_regions_keep_their_leaders
     pub fn are_cores_short(&self) -> bool {
         self.now < self.links.short_until
     }
@@ -427,7 +427,29 @@ impl Env {
         });
         let suspended =
             reported || self.links.get(peer).is_some_and(|link| link.lease.is_suspended(self.now));
-        self.settings.lease_policy != LeasePolicy::None && self.is_healthy(peer) && !suspended
+        self.settings.lease_policy != LeasePolicy::None
+            && self.is_healthy(peer)
+            && !self.is_later_than_majority(peer)
+            && !suspended
+    }
+
+    /// For how long the nearest majority has left this node's pings unanswered, if it is in reach.
+    pub fn delay_of_majority(&self) -> Option<Duration> {
+        let mut heard = self.quorum().each(|region| (region == self.me.region).then_some(self.now));
+        for (peer, link) in self.links.all.iter().filter(|(_, link)| link.is_reachable(self.now)) {
+            heard[peer.region.index()] = heard[peer.region.index()].max(link.heard_until());
+        }
+        heard.sort_unstable();
+        heard[self.quorum().spare()].map(|until| self.now.since(until))
+    }
+
+    /// Whether the peer's votes would hold a write up for long after it has its majority. A queue that delays all peers alike does not.
+    /// Script: leases/a_peer_that_is_later_than_the_majority_gets_no_lease
+    fn is_later_than_majority(&self, peer: NodeId) -> bool {
+        let delay = self.links.get(peer).and_then(Link::heard_until).map(|until| self.now.since(until));
+        delay.filter(|&delay| delay >= self.settings.suspect_after).is_some_and(|delay| {
+            self.delay_of_majority().is_some_and(|usual| delay > usual + self.settings.lease / 2)
+        })
     }
 
     fn health(&self) -> Health {
@@ -462,13 +484,8 @@ impl Env {
     /// Losing its lease slows every read at the peer. So if only this link is bad and few slots wait, the
     /// grants go on, and the peer's region is dropped from those groups' lease regions instead.
     pub fn suspend_grants(&mut self, peer: NodeId) {
-        // Reads without a lease cost several times as much, so they would overload a peer that has no room.
-        // Script: leases/a_peer_without_room_keeps_its_lease
-        let is_strained = |it: &Link| {
-            it.is_draining(self.expects_queues()) || it.health().is_some_and(|health| !health.has_room)
-        };
-        let is_excused = |it: &Link| it.pressure.is_of_cores || (is_strained(it) && self.is_healthy(peer));
-        if self.links.get(peer).is_some_and(is_excused) {
+        // Its grants are being withheld already, and they resume as soon as it has caught up.
+        if self.is_healthy(peer) && self.is_later_than_majority(peer) {
             return;
         }
         let can_drop = self.settings.lease_policy == LeasePolicy::Adaptive && self.is_cut_from(peer);
@@ -504,7 +521,7 @@ impl Env {
             }
             // A node that is unwell itself finds everybody unhealthy, which says nothing about them. Nor does
             // the silence of a peer that it no longer links to, whose penalty would otherwise never end.
-            if well && !healthy && !link.pressure.is_of_cores && now.since(link.last_ping) < UNLINKED_AFTER {
+            if well && !healthy && now.since(link.last_ping) < UNLINKED_AFTER {
                 link.lease.seen_unhealthy(now);
             }
         }
