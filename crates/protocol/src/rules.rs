@@ -248,8 +248,10 @@ rules! {
     SlotIsNotedFirst,
     /// A read at a closed time fences the proposers that have not told of that floor themselves.
     ClosedReadsFence,
-    /// A bar goes ahead of a promise to the barred region.
-    CandidatesLearnOfTheirBars,
+    /// A replica's floor goes ahead of its promise, and the candidate takes it.
+    PromisesCarryTheFloor,
+    /// A group is read at a time only once a majority has told of that floor.
+    GroupsCloseByMajority,
 }
 
 #[cfg(feature = "sabotage")]

@@ -137,7 +137,8 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         CampaignHeedsCensus => ("times/a_campaign_leaves_out_a_write_below_a_closed_time", REOPENED),
         SlotIsNotedFirst => ("times/a_campaign_beside_a_close_makes_its_slot_known", REOPENED),
         ClosedReadsFence => ("times/a_read_at_a_closed_time_fences_an_absent_leader", REOPENED),
-        CandidatesLearnOfTheirBars => ("times/a_candidate_learns_of_its_bar", REOPENED),
+        PromisesCarryTheFloor => ("times/a_candidate_takes_the_floor_of_its_promisers", REOPENED),
+        GroupsCloseByMajority => ("times/a_minority_closes_no_group", REOPENED),
         StopWhenSuperseded => ("recovery/a_zombie_stops", STALE),
     }
 }

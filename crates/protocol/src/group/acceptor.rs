@@ -31,7 +31,7 @@ impl Group {
         // The state is written even if it has not changed, because the reply reports applied slots, and only
         // a sync makes those durable.
         self.promise_openly(cx, ballot);
-        cx.replica.tell_of_bar(cx.env, peer);
+        cx.replica.lift_candidate(cx.env, peer);
         self.note_slot(cx, noted);
         // The reply leaves out the slots that the candidate has released.
         // Script: basics/a_promise_leaves_out_what_the_candidate_has_released

@@ -37,7 +37,9 @@ impl IdleGroup {
     /// told of that time with a promise. Script: times/a_read_at_a_closed_time_fences_an_absent_leader
     pub(super) fn knows_proposals_below(&self, cx: &Cx, ballot: Ballot, time: u64) -> bool {
         let told = |region, incarnation| cx.replica.floor_told_by(cx.env, region, incarnation);
-        self.least_of_proposers(cx, ballot, time, told) >= Some(time) || Rule::ClosedReadsFence.is_off()
+        time <= cx.replica.closed_until()
+            || self.least_of_proposers(cx, ballot, time, told) >= Some(time)
+            || Rule::ClosedReadsFence.is_off()
     }
 
     /// The least that is `known` of the incarnations whose proposals under that ballot or a lower one can still be
@@ -100,9 +102,20 @@ impl Group {
         (self.state.leader, self.state.told_until) = (ballot, Instant::default());
     }
 
-    /// Ends the doubt of a read that began at that time, in one way or the other.
+    /// Ends the doubt of a current read that began at that time, in one way or the other.
     pub(super) fn end_doubt(&mut self, cx: &mut Cx, began: Instant) {
         self.ask_for_proposals(cx);
+        self.fence_if_need_be(cx, began);
+    }
+
+    /// The same for a read at a closed time.
+    pub(super) fn end_doubt_of_time(&mut self, cx: &mut Cx, began: Instant, time: u64) {
+        cx.replica.ask_for_floors(cx.env, time);
+        cx.replica.in_doubt.insert(self.id);
+        self.fence_if_need_be(cx, began);
+    }
+
+    fn fence_if_need_be(&mut self, cx: &mut Cx, began: Instant) {
         let is_level = self.learner.released.applied == self.applied();
         if is_level && (cx.now().since(began) > PATIENCE || !self.state.can_learn_of_proposals(cx)) {
             // This replaces an absent leader as a write would.

@@ -244,8 +244,14 @@ impl Group {
             self.resolve_doubts(cx);
             self.answer_ready_reads(cx);
         }
-        if let Some(began) = self.reads.in_doubt.iter().map(|(_, waiting)| waiting.read.began).min() {
+        let in_doubt = || self.reads.in_doubt.iter().map(|(_, waiting)| &waiting.read);
+        let current = in_doubt().filter(|read| read.time.is_none()).map(|read| read.began).min();
+        let closed = in_doubt().filter_map(|read| Some((read.began, read.time?))).min();
+        if let Some(began) = current {
             self.end_doubt(cx, began);
+        }
+        if let Some((began, time)) = closed {
+            self.end_doubt_of_time(cx, began, time);
         }
     }
 

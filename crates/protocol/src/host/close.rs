@@ -2,6 +2,7 @@
 
 use super::Host;
 use crate::context::Env;
+use crate::group::Input;
 use crate::replica::Replica;
 use crate::{Footprint, GroupId, Instant, Lag, Shard};
 
@@ -15,8 +16,8 @@ impl Host {
         self.pursue_close(now, shard, |replica, env| replica.close(env, time, began))
     }
 
-    /// The same for a read of one group with [`Freshness::Closed`](crate::Freshness::Closed). That can fence it, and so
-    /// needs no census.
+    /// The same for a read of one group with [`Freshness::Closed`](crate::Freshness::Closed). That waits for the group's
+    /// leader or fences it, and so needs only a majority here.
     pub fn close_to_fence(&mut self, now: Instant, shard: Shard, time: u64, began: Instant) -> Option<bool> {
         self.pursue_close(now, shard, |replica, env| replica.close_to_fence(env, time, began))
     }
@@ -53,6 +54,16 @@ impl Host {
         Some(outcome)
     }
 
+    /// Lets the reads look again that wait for word of a shard's proposals.
+    pub(super) fn wake_reads_in_doubt(&mut self, shard: Shard) {
+        let waiting = self.replicas.get_mut(shard).map(|replica| std::mem::take(&mut replica.in_doubt));
+        for group in waiting.into_iter().flatten() {
+            if self.groups.is_busy(group) {
+                self.enter(group, Input::Poll);
+            }
+        }
+    }
+
     pub(super) fn advance_censuses(&mut self) {
         let Host { env, replicas, groups, taking_census, .. } = self;
         let shards = env.settings.shards;
@@ -71,8 +82,8 @@ impl Host {
     }
 
     /// Whether [`Host::close`] lacks no more than a census for that time.
-    pub fn is_closed_to_fence(&self, shard: Shard, time: u64) -> bool {
-        self.replicas.get(shard).is_some_and(|replica| replica.closed_to_fence_until() >= time)
+    pub fn lacks_only_a_census(&self, shard: Shard, time: u64) -> bool {
+        self.replicas.get(shard).is_some_and(|replica| replica.closed_to_count_until() >= time)
     }
 
     /// The [closed time](Host::closed_until), if the group's copy on this disk has every entry below it, and otherwise 0.

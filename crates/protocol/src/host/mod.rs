@@ -225,6 +225,7 @@ impl Host {
                     self.unfinished.extend(replica.has_bars_to_set().then_some(shard));
                     self.taking_census.extend(replica.is_taking_census().then_some(shard));
                 }
+                self.wake_reads_in_doubt(shard);
             }
             Message::Shard(shard, message) => {
                 self.with_replica(shard, |replica, env| replica.receive(env, peer, message))

@@ -68,13 +68,13 @@ impl Replica {
         if time <= self.closing.closed {
             return true;
         }
-        let is_barred = self.close_to_fence(env, time, began);
+        let is_barred = self.close_to_count(env, time, began);
         if Rule::ShardsCloseByCensus.is_off() {
-            self.closing.closed = self.closing.closed_to_fence;
+            self.closing.closed = self.closing.closed_to_count;
             return is_barred;
         }
         let proved = self.told_by_all(env).max(self.counted_by_a_majority(env));
-        self.closing.closed = self.closing.closed.max(proved.min(self.closing.closed_to_fence));
+        self.closing.closed = self.closing.closed.max(proved.min(self.closing.closed_to_count));
         if may_count && time > self.closing.closed && (is_barred || self.is_barring(env, time)) {
             self.ask_for_census(env, time);
         }
@@ -155,12 +155,12 @@ impl Replica {
             self.least_window = self.least_window.max(env.settings.demand_window).max(1);
         }
         if taking.goals.is_none()
-            && self.close_to_fence(env, taking.time, taking.since)
+            && self.close_to_count(env, taking.time, taking.since)
             && self.marks.len() <= MOST_OPEN
         {
             let marked = self.marks.iter().map(|(group, slot)| (group, Some(slot)));
             let goals = Some(in_memory.map(|group| (group, None)).chain(marked).collect());
-            taking = Taking { time: self.closing.closed_to_fence, since: env.now, goals };
+            taking = Taking { time: self.closing.closed_to_count, since: env.now, goals };
         }
         for goals in &mut taking.goals.iter_mut() {
             goals.retain_mut(|(group, goal)| match progress(*group) {

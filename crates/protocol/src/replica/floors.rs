@@ -4,6 +4,8 @@
 //! A proposal is its leader's vote. So a region that has told of its floor, behind its votes, hides no proposal and makes
 //! no more. One that does not answer is *barred* by a majority instead (`group/barred.rs`). `docs/protocol.md` has the
 //! argument. Script: times/a_closed_time_gains_no_write
+//!
+//! One group needs no bar. A majority's floors reach every later leader with a promise, so only its present one is waited for.
 
 use std::time::Duration;
 
@@ -71,8 +73,10 @@ pub(super) struct Closing {
     asked: [Asked; crate::MAX_REGIONS],
     /// The highest time that has been found closed in all groups since the replica came into good standing.
     pub closed: u64,
-    /// The same for a read that fences its group. Only a campaign can add a lower entry in a slot that has not been heard of.
-    pub closed_to_fence: u64,
+    /// The same, but for a census. Only a campaign can add a lower entry in a slot that has not been heard of.
+    pub closed_to_count: u64,
+    /// The highest floor that a majority has told of since then. Every campaign that is not known here ends with that floor.
+    pub of_majority: u64,
 }
 
 /// What a region has lately been asked for, when last, and in which of the replica's epochs.
@@ -104,8 +108,13 @@ impl Replica {
         self.closing.closed
     }
 
+    pub fn closed_to_count_until(&self) -> u64 {
+        self.closing.closed_to_count
+    }
+
+    /// The latest time at which single groups can be read.
     pub fn closed_to_fence_until(&self) -> u64 {
-        self.closing.closed_to_fence
+        self.closing.closed_to_count.max(self.closing.of_majority)
     }
 
     /// Up to what time all that can have proposed have told of their floors themselves, so that no vote is hidden.
@@ -134,15 +143,43 @@ impl Replica {
         }
     }
 
-    /// The first step of [`Replica::close`], which is all that a read needs if it fences its group.
+    /// Does what is due before one group can be read at `time`, and returns whether it can. That read then waits for the
+    /// group's leader, or fences it. Script: times/a_group_closes_without_a_slow_region
     pub fn close_to_fence(&mut self, env: &mut Env, time: u64, began: Instant) -> bool {
-        if time <= self.closing.closed_to_fence {
+        // Below version 14, a peer's promises may come without its floor.
+        if env.date.is_none() {
+            return self.close_to_count(env, time, began);
+        }
+        if time > self.closed_to_fence_until() {
+            self.closing.note_synced(env.writer.synced());
+            let mut told = env.quorum().each(|region| self.floors_told_by(env, region).of(region));
+            told.sort_unstable();
+            let lacking = env.quorum().spare() + usize::from(Rule::GroupsCloseByMajority.is_off());
+            self.closing.of_majority = self.closing.of_majority.max(told[lacking.min(told.len() - 1)]);
+        }
+        let is_closed = time <= self.closed_to_fence_until();
+        if !is_closed {
+            self.ask_for_floors(env, time);
+        }
+        is_closed
+    }
+
+    /// Asks every region that has not told of that floor to raise its own.
+    pub fn ask_for_floors(&mut self, env: &mut Env, time: u64) {
+        if self.reserve(env, time) {
+            self.ask_to_close(env, Floors::default().with(env.me.region, time));
+        }
+    }
+
+    /// The first step of [`Replica::close`]: each region tells of that floor, or is barred.
+    pub fn close_to_count(&mut self, env: &mut Env, time: u64, began: Instant) -> bool {
+        if time <= self.closing.closed_to_count {
             return true;
         }
         self.closing.note_synced(env.writer.synced());
         let closed = env.quorum().each(|region| self.closed_to(env, region));
         let least = closed.iter().copied().fold(u64::MAX, u64::min);
-        self.closing.closed_to_fence = self.closing.closed_to_fence.max(least);
+        self.closing.closed_to_count = self.closing.closed_to_count.max(least);
         if time <= least {
             return true;
         }
@@ -238,10 +275,14 @@ impl Replica {
         }
     }
 
-    /// Tells a peer of its bar, unless it knows. Script: times/a_candidate_learns_of_its_bar
-    pub fn tell_of_bar(&self, env: &mut Env, peer: NodeId) {
-        if self.is_below_its_bar(peer.region) && !Rule::CandidatesLearnOfTheirBars.is_off() {
-            self.tell_floors(env, peer);
+    /// Has a candidate raise its floor to this replica's, which is above any bar, unless it has. The promise must follow at once.
+    /// Scripts: times/a_candidate_takes_the_floor_of_its_promisers, times/a_candidate_learns_of_its_bar
+    pub fn lift_candidate(&self, env: &mut Env, peer: NodeId) {
+        let floor = self.floor(env.me.region);
+        let is_lower = self.streams[peer.region.index()].floors.of(peer.region) < floor;
+        if is_lower && !Rule::PromisesCarryTheFloor.is_off() {
+            let close = ShardMessage::Close(Floors::default().with(env.me.region, floor));
+            env.writer.after_sync(AfterSync::Send(Lane::Stream, peer, Message::Shard(self.shard, close)));
         }
     }
 

@@ -112,6 +112,8 @@ pub(crate) struct Replica {
     pub copies: VecDeque<(GroupId, Stored)>,
     /// The round of pings that each waiting read needs, in order.
     pub barriers: VecDeque<(u64, GroupId)>,
+    /// The groups whose reads wait for a peer's floor.
+    pub in_doubt: BTreeSet<GroupId>,
     recovery: Option<Recovery>,
     succession: Succession,
     closing: Closing,
@@ -166,6 +168,7 @@ impl Replica {
             is_mostly_stale: false,
             copies: VecDeque::new(),
             barriers: VecDeque::new(),
+            in_doubt: BTreeSet::new(),
             recovery: None,
             succession: Succession::resuming(record.void),
             closing: Closing::resuming(record.floors),
@@ -453,7 +456,8 @@ impl Replica {
             self.drop_goals(env);
         }
         self.status = status;
-        (self.closing.closed, self.closing.closed_to_fence, self.counting) = Default::default();
+        (self.closing.closed, self.closing.closed_to_count, self.closing.of_majority) = Default::default();
+        self.counting = Default::default();
         self.unused.take_if(|_| status == ReplicaStatus::Good && !Rule::VacancyEndsBeforeVotes.is_off());
         self.succession.begin_again();
         self.witnessed = env.quorum().each(|_| None);

@@ -67,6 +67,8 @@ impl Plan {
             stamp_age: if matches!(seed % 9, 4 | 7) { 0 } else { USUAL_STAMP_AGE },
             closes_often: matches!(seed % 31, 2 | 4..=8 | 20..=23),
             closes_early: seed % 7 == 2,
+            closes_single_groups: seed % 37 < 9,
+            is_partly_upgraded: seed % 7 == 5,
             forecasters: match seed % 19 {
                 0..3 => Nodes::default(),
                 3..6 => Nodes::of_regions(Rng::with_seed(seed).regions(quorum)),

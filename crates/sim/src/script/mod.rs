@@ -230,6 +230,8 @@ fn setup(options: &[(String, String)], base: Option<Settings>) -> Result<Setup, 
         stamp_age: USUAL_STAMP_AGE,
         closes_often: false,
         closes_early: false,
+        closes_single_groups: false,
+        is_partly_upgraded: false,
         forecasters,
         seed: 0,
     })
@@ -303,7 +305,7 @@ impl Stage {
                 let (shard, began) = (self.world.shard_of(self.group), self.world.now());
                 self.world.begin_close(node, shard, time);
                 self.wait(|stage| {
-                    stage.world.host(node).is_some_and(|it| it.is_closed_to_fence(shard, time))
+                    stage.world.host(node).is_some_and(|it| it.lacks_only_a_census(shard, time))
                 })?;
                 let one = self.millis_since(began);
                 self.wait(|stage| stage.world.host(node).is_some_and(|it| it.closed_until(shard) >= time))?;

@@ -112,6 +112,12 @@ impl World {
             close.is_readable = true;
             self.read_some_at(node, shard, time);
         }
+        if self.setup.closes_single_groups {
+            if !close.is_readable && self.call(node, |_, now| now.since(began).as_secs() < 5) {
+                self.schedule(node, 5 * MILLIS, Local::Close(close));
+            }
+            return;
+        }
         let step = if is_idle { Host::close_idly } else { Host::close };
         match self.call(node, |host, now| (step(host, now, shard, time, began), now.since(began))) {
             (Some(true), _) => self.note_closed(node, shard, time),
@@ -145,7 +151,7 @@ impl World {
         for group in (0..GROUPS).map(names::group).filter(|it| it.shard(shards) == shard) {
             if self.now() < self.setup.closes_until
                 && (self.oracle.leaders.contains_key(&group) || group == names::group(0))
-                && self.random.u8(..4) == 0
+                && (self.random.u8(..4) == 0 || self.setup.closes_single_groups)
             {
                 let ask = Ask::Read(Keys::ALL, Freshness::Closed(time));
                 self.request(Request { node, group, ask });

@@ -188,7 +188,9 @@ impl World {
             tick_at: Micros::MAX,
             idle_ticks: 0,
         });
-        self.call(node, |host, booted| host.set_date(booted, now));
+        if !self.setup.is_partly_upgraded || self.random.u8(..3) > 0 {
+            self.call(node, |host, booted| host.set_date(booted, now));
+        }
         self.started(node);
     }
 

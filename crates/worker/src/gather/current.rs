@@ -320,7 +320,7 @@ async fn close(driver: &Driver, shards: &[Shard], time: u64) -> Vec<Shard> {
     let awaits_census = |host: &Host| {
         Instant::now() < end
             && host.cut_off_from().is_none()
-            && shards.iter().all(|&it| host.is_closed_to_fence(it, time))
+            && shards.iter().all(|&it| host.lacks_only_a_census(it, time))
     };
     driver.close(shards, time, LOOK_EVERY, |host| may_wait(host) || awaits_census(host)).await
 }
