@@ -96,6 +96,7 @@
 
 mod backlog;
 mod cache;
+mod ceiling;
 mod contention;
 mod context;
 mod dense_map;
@@ -143,7 +144,7 @@ pub use peer_clock::PeerClock;
 pub use prefetch::prefetch;
 pub use pressure::{LinkLoad, LinkState};
 pub use regions::{MAX_REGIONS, PerRegion, Quorum, RegionId, RegionSet};
-pub use replica::{Floors, Mandate, Void, Voiding};
+pub use replica::{Allowance, Floors, Mandate, Void, Voiding};
 pub use report::{HotGroup, LinkReport, ReplicaReport, ReplicaState, Report};
 pub use settings::*;
 pub use stopped_clock::{ClockName, LostTime, ReadStamp, Yardstick};

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::ceiling::Ceilings;
 use crate::context::Env;
 use crate::dense_map::DenseMap;
 use crate::host::fitness::{Silences, Vigour};
@@ -35,6 +36,7 @@ pub(crate) struct Link {
     /// When the session began, if there is one.
     pub since: Option<Instant>,
     pub lease: Lease,
+    pub ceilings: Ceilings,
     last_ping: Instant,
     next_ping: Instant,
     /// The newest pong of this session, and when it came.
@@ -44,6 +46,8 @@ pub(crate) struct Link {
     round_trip: Duration,
     pub pressure: Pressure,
     was_healthy: bool,
+    /// The last tick at which the peer was healthy.
+    pub healthy_at: Instant,
     /// How many of the slots that this node has proposed lately had to wait for the peer.
     waits: u32,
     /// As in [`Writer::proposals_beyond`](crate::writer::Writer::proposals_beyond), for what this session has been told.
@@ -115,7 +119,11 @@ impl Link {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Links {
     pub all: DenseMap<NodeId, Link>,
-    next_round: u64,
+    pub next_round: u64,
+    /// The last ceiling that this node has named, if it obeys one (`ceiling.rs`).
+    pub ceiling: Option<u64>,
+    /// The highest floor that any of its replicas has had.
+    pub highest_floor: u64,
     /// How many slots this node has proposed lately.
     pub proposed: u32,
     resigned: bool,
@@ -189,7 +197,7 @@ impl Links {
             if link.since.take().is_some() {
                 self.unsettled_until = now + SETTLES_IN;
             }
-            (link.pong, link.clock) = (None, None);
+            (link.pong, link.clock, link.ceilings) = Default::default();
             link.lease.end_session();
         }
         self.are_healthy = false;
@@ -211,7 +219,7 @@ impl Links {
         }
     }
 
-    fn ping_now(&mut self) {
+    pub fn ping_now(&mut self) {
         self.next_ping = Instant::default();
         self.all.values_mut().for_each(|link| link.next_ping = Instant::default());
     }
@@ -289,6 +297,7 @@ impl Links {
         let sample = now.since(pong.ping.sent);
         link.round_trip = link.round_trip().map_or(sample, |old| sample.min((old * 15 + sample) / 16));
         link.pressure.observe(pong.ping.sent, sample);
+        link.ceilings.on_pong(pong.ping.round);
         if !self.resigned {
             link.lease.hold(pong.ping.sent, Duration::from_millis(pong.grant_ms.into()));
         }
@@ -353,6 +362,7 @@ impl Env {
     }
 
     pub fn send_due_pings(&mut self) {
+        self.tell_ceiling();
         let Env { now, settings, links, .. } = self;
         // The longer interval must leave a margin before the peer would seem late, or its grant would run out.
         let limit = settings.suspect_after.min(settings.lease) * 3 / 4;
@@ -385,7 +395,7 @@ impl Env {
         let Some(link) = self.links.all.get_mut(peer) else { return };
         let is_draining = link.is_draining(expects_queues);
         let grant = if is_draining { crate::LONGEST_LEASE.min(2 * grant) } else { grant };
-        link.has_resigned = ping.resigned;
+        (link.has_resigned, link.ceilings.has_answered) = (ping.resigned, true);
         if ping.resigned {
             link.lease.peer_resigned();
         } else if !grant.is_zero() {
@@ -515,6 +525,9 @@ impl Env {
         for (peer, link) in self.links.all.iter_mut() {
             let healthy = link.is_healthy(now, self.settings.suspect_after, expects_queues);
             self.links.are_healthy &= healthy;
+            if healthy {
+                link.healthy_at = now;
+            }
             link.pressure.is_of_cores = are_cores_short && link.is_reachable(now);
             if std::mem::replace(&mut link.was_healthy, healthy) != healthy {
                 self.out.notices.push(Notice::Health { peer, healthy });

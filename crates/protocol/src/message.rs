@@ -41,6 +41,9 @@ pub enum Message {
     Sending { group: GroupId, to: crate::RegionId, is_late: bool },
     /// The group belongs to that project. It goes ahead of a leader's vote on a large entry.
     Owner { group: GroupId, tenant: crate::Tenant },
+    /// No entry that the sender has proposed has a higher floor, and none will until a majority has had a higher ceiling. It is sent from
+    /// version 14.
+    Ceiling(u64),
 }
 
 /// A heartbeat. Its answer shows that the peer is alive, passes barriers, and renews the sender's lease.
@@ -130,6 +133,15 @@ pub enum ShardMessage {
     /// The higher of the sender's durable reserve and its floor. It answers the `Reserve` that was `sent` then, and goes ahead
     /// of `Recorded`.
     Reserved { time: u64, sent: Instant },
+    /// Asks what the listener has allowed that incarnation to propose. It is sent from version 14, as is the answer.
+    AskAllowance { region: crate::RegionId, incarnation: crate::Incarnation, sent: Instant },
+    /// Answers the `AskAllowance` that was `sent` then, with nothing if the sender cannot tell.
+    Allowed {
+        region: crate::RegionId,
+        incarnation: crate::Incarnation,
+        sent: Instant,
+        allowance: Option<crate::Allowance>,
+    },
 }
 
 /// What a node says about its own replica of one shard.

@@ -209,6 +209,8 @@ events! {
     VoteInsisted "vote_insisted",
     CensusTaken "census_taken",
     ReserveAsked "reserve_asked",
+    CeilingAwaited "ceiling_awaited",
+    ShardFenced "shard_fenced",
     SlotNoted "slot_noted",
     LowVoteDropped "low_vote_dropped",
     Loaded "group_loaded",

@@ -252,6 +252,18 @@ rules! {
     PromisesCarryTheFloor,
     /// A group is read at a time only once a majority has told of that floor.
     GroupsCloseByMajority,
+    /// A leader proposes only with a floor that is within a ceiling which a majority has had.
+    EntriesStayBelowTheCeiling,
+    /// A peer that pings without naming a ceiling may have any floor.
+    NoCeilingIsNoBound,
+    /// An allowance covers the ceilings of every session since its incarnation was last a peer.
+    LaterCeilingsCount,
+    /// An absent leader's floors are bounded only by the allowances of a majority without it.
+    AllowancesOfAMajority,
+    /// A shard is fenced only once a time above that bound is closed.
+    ShardFencesCloseATime,
+    /// That fence does not cover the heir of the absent leader.
+    ShardFencesSpareHeirs,
 }
 
 #[cfg(feature = "sabotage")]

@@ -14,6 +14,8 @@ use crate::world::{Micros, SECOND};
 
 /// A write never applies once a current read that began this long after its deadline has missed it.
 const READ_MARGIN: Micros = 3 * SECOND;
+/// Nor once one has that began this long after it was proposed. That is the protocol's two seconds, on a slow clock.
+const PROPOSAL_MARGIN: Micros = 2 * SECOND + SECOND / 8;
 
 /// A current read, which has missed every write that is not in the log yet.
 pub struct Missing {
@@ -83,7 +85,8 @@ pub struct Oracle {
     pub logs: BTreeMap<GroupId, Log>,
     /// The highest ballot under which anybody has led each group.
     pub leaders: BTreeMap<GroupId, Ballot>,
-    proposals: FxHashMap<(GroupId, Slot, Ballot), Entry>,
+    /// Each with the time at which it was first saved.
+    proposals: FxHashMap<(GroupId, Slot, Ballot), (Entry, Micros)>,
     /// When each copy of a transaction was sent, and when its deadline passed at the latest.
     lives: FxHashMap<u64, Range<Micros>>,
     /// How much later than that a write may come, because a clock has stood still.
@@ -105,9 +108,10 @@ impl Oracle {
         self.lives.insert(copy, life);
     }
 
-    pub fn voted(&mut self, node: Node, group: GroupId, vote: &Vote) {
+    pub fn voted(&mut self, node: Node, group: GroupId, vote: &Vote, now: Micros) {
         let Vote { slot, ballot, entry } = vote;
-        let first = self.proposals.entry((group, *slot, *ballot)).or_insert_with(|| entry.clone());
+        let (first, _) =
+            self.proposals.entry((group, *slot, *ballot)).or_insert_with(|| (entry.clone(), now));
         assert!(
             first == entry,
             "one entry a ballot: {node} voted for a second one in {slot:?} at {ballot:?}"
@@ -142,8 +146,10 @@ impl Oracle {
                         newest_sent <= life.end,
                         "late write: {write} follows a write that was sent after its deadline, in {slot:?}"
                     );
+                    let proposed = entry.origin.and_then(|it| self.proposals.get(&(group, slot, it.ballot)));
+                    let limit = proposed.map_or(Micros::MAX, |(_, at)| at + self.slack + PROPOSAL_MARGIN);
                     let is_broken = |read: &&Missing| {
-                        read.began > life.end + READ_MARGIN && read.keys.overlaps(write.keys)
+                        read.began > limit.min(life.end + READ_MARGIN) && read.keys.overlaps(write.keys)
                     };
                     if let Some(read) = log.reads.iter().find(is_broken).filter(|_| !log.was_cut) {
                         panic!(

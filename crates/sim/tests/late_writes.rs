@@ -223,3 +223,55 @@ fn making_old_incarnations_void_loses_no_write_and_brings_none_back() {
     rules::switch_off(Some(Rule::VoidVotesAreDropped));
     assert!(failures(heirs, 1000).any(|(_, failure)| failure.starts_with("missed write")));
 }
+
+/// A script in which a leader's floor runs ahead of what some of its peers know, and it then votes alone. Peers restart, lose
+/// their disks and their links, before the group is read and afterwards.
+fn rising_floors(seed: u64) -> String {
+    let mut random = Rng::with_seed(seed);
+    let mut nodes = ['a', 'b', 'c', 'd', 'e'];
+    random.shuffle(&mut nodes);
+    let [leader, p, q, r, _] = nodes;
+    let undated = if random.u8(..6) == 0 { format!("undated={leader}") } else { String::new() };
+    let mut script = format!("cluster first_reads=0 {undated}\nwrite {leader} y=1\nrun 300\n");
+    // The date in milliseconds, as far as the script's own pauses tell.
+    let mut date = 2500;
+    for value in 2..random.u32(3..6) {
+        for step in 0..12 {
+            let peer = nodes[random.usize(1..5)];
+            let (commands, longest) = match (step, random.u8(..12)) {
+                (0, 0..6) => (format!("cut {leader} {p}{q}"), 3000),
+                (3, _) => (format!("begin_close {leader} {}000", date + random.u32(..2500)), 150),
+                (4, 0..6) => (format!("mute {leader} all"), 300),
+                (4, 6..9) => (format!("cut {leader}{r} {p}{q}{}", nodes[4]), 300),
+                (4, _) => (format!("isolate {leader}"), 900),
+                (5, _) => (format!("send {leader} x={value}"), 50),
+                (6, _) => (format!("isolate {leader}\ntime_out"), 8000),
+                (7, 0..3) => (format!("power_off {leader}\nstart {leader}\njoin {leader} {p}{q}{r}"), 3000),
+                (8 | 10, _) => (format!("ask {peer} x"), 3000),
+                (11, _) => (format!("join all all\nrun 3000\nsend {leader} y={value}"), 3000),
+                (_, 0) => (format!("crash {peer}\nstart {peer}"), 1000),
+                (_, 1) => (format!("wipe {peer}\nstart {peer}"), 2000),
+                (_, 2) => (format!("reset {leader} {peer}"), 300),
+                (_, 3) => (format!("cut {peer} {p}"), 300),
+                _ => continue,
+            };
+            let pause = random.u32(..longest);
+            date += pause + if step == 11 { 3000 } else { 0 };
+            writeln!(script, "{commands}\nrun {pause}").unwrap();
+        }
+    }
+    script + "---\n"
+}
+
+#[test]
+fn a_fence_for_a_shard_misses_no_write_whatever_the_leaders_floor() {
+    let seeds = std::env::var("CEILING_SEEDS").map_or(500, |it| it.parse().unwrap());
+    assert_eq!(Vec::from_iter(failures(rising_floors, seeds).take(5)), []);
+    use Rule::*;
+    for rule in [ShardFencesCloseATime, EntriesStayBelowTheCeiling, AllowancesOfAMajority, NoCeilingIsNoBound]
+    {
+        rules::switch_off(Some(rule));
+        let is_found = failures(rising_floors, 2000).any(|(_, failure)| failure.starts_with("missed write"));
+        assert!(is_found, "without {rule:?}");
+    }
+}

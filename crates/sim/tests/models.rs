@@ -61,8 +61,15 @@ fn each_model_fails_without_any_one_of_its_rules() {
     let is_agreement: fn(&&Check) -> bool = |check| matches!(check, Check::Agreement { .. });
     let is_leases: fn(&&Check) -> bool = |check| matches!(check, Check::Leases { .. });
     let is_recovery: fn(&&Check) -> bool = |check| matches!(check, Check::Recovery { .. });
+    let ceilings =
+        [EntriesStayBelowTheCeiling, NoCeilingIsNoBound, LaterCeilingsCount, AllowancesOfAMajority];
+    let closing = [PromisesCarryTheFloor, GroupsCloseByMajority, RecoveryCopiesFloors];
+    let is_ceilings: fn(&&Check) -> bool = |check| matches!(check, Check::Ceilings { .. });
+    let is_closing: fn(&&Check) -> bool = |check| matches!(check, Check::ThreeRegions(Check::Closing { .. }));
     for (rules, is_model) in [
-        (&agreement[..], is_agreement),
+        (&ceilings[..], is_ceilings),
+        (&closing, is_closing),
+        (&agreement, is_agreement),
         (&leases, is_leases),
         (&copying, is_recovery),
         (&fencing, is_recovery),

@@ -14,6 +14,9 @@ fn play(folder: &str) {
         let script = fs::read_to_string(&path).expect("the script can be read");
         play_with(&script, "idle_ping_factor=1");
         play_with(&script, "forecasts=none");
+        if script.contains(" undated=all") {
+            Script::play(&script.replace(" undated=all", "")).expect("with the rules of version 14");
+        }
         if script.contains(" idle_ping_factor=1") {
             Script::play(&script.replace(" idle_ping_factor=1", ""))
                 .expect("with the pings that are shipped");

@@ -10,6 +10,7 @@ const STALE: Option<&str> = Some("stale read");
 const LATE: Option<&str> = Some("late write");
 const WRONG: Option<&str> = Some("wrong answer");
 const REOPENED: Option<&str> = Some("closed time");
+const MISSED: Option<&str> = Some("missed write");
 const LOST: Option<&str> = Some("durability");
 
 /// The script that needs a rule, and the promise that is broken without it. A new rule needs a line here.
@@ -139,6 +140,12 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         ClosedReadsFence => ("times/a_read_at_a_closed_time_fences_an_absent_leader", REOPENED),
         PromisesCarryTheFloor => ("times/a_candidate_takes_the_floor_of_its_promisers", REOPENED),
         GroupsCloseByMajority => ("times/a_minority_closes_no_group", REOPENED),
+        EntriesStayBelowTheCeiling => ("late/a_leader_proposes_nothing_above_its_ceiling", MISSED),
+        NoCeilingIsNoBound => ("late/a_leader_without_a_ceiling_is_fenced_group_by_group", MISSED),
+        LaterCeilingsCount => ("late/a_ceiling_counts_although_its_session_was_brief", MISSED),
+        AllowancesOfAMajority => ("late/a_minority_does_not_know_a_leaders_ceiling", MISSED),
+        ShardFencesCloseATime => ("late/one_close_fences_all_groups_of_an_absent_leader", MISSED),
+        ShardFencesSpareHeirs => ("late/a_fence_for_a_shard_does_not_cover_an_heir", MISSED),
         StopWhenSuperseded => ("recovery/a_zombie_stops", STALE),
     }
 }

@@ -4,8 +4,8 @@
 //! any later time. So a read is answered only once every old proposal is either known here or can no longer be executed.
 //! Promises travel in the streams, so the read knows the highest ballot under which such a proposal can have been made. The log
 //! executes nothing of a ballot after an entry of a higher one ([`Head::admits`](crate::Head::admits)). If the replica
-//! cannot learn what has been proposed, it therefore has such an entry chosen, a *fence*. That is an ordinary empty entry, so
-//! agreement owes it nothing. `docs/protocol.md` has the argument.
+//! can neither learn what has been proposed nor fence the whole shard (`replica/absence.rs`), it therefore has such an entry
+//! chosen, a *fence*. That is an ordinary empty entry, so agreement owes it nothing. `docs/protocol.md` has the argument.
 //! Script: late/a_write_that_a_read_has_missed_never_applies
 
 use std::time::Duration;
@@ -28,7 +28,10 @@ impl IdleGroup {
     /// Whatever was proposed before this time, under that ballot or a lower one, is in a slot that the group has heard of, or
     /// will never be executed. The ballot must not be higher than the leader's or its heir's.
     pub(super) fn proposals_known_until(&self, cx: &Cx, ballot: Ballot) -> Instant {
-        let heard = |region, incarnation| cx.replica.votes_known_until(cx.env, region, incarnation);
+        let heard = |region, incarnation| {
+            let fenced = cx.replica.fenced_until(cx.env, region, incarnation);
+            cx.replica.votes_known_until(cx.env, region, incarnation).max(fenced)
+        };
         let told = Some(self.told_until).filter(|&until| until > cx.env.links.last_standstill);
         told.max(self.least_of_proposers(cx, ballot, cx.now(), heard)).unwrap_or_default()
     }
@@ -84,6 +87,21 @@ impl IdleGroup {
         self.proposals_known_until(cx, self.leader) > cx.now() - GRACE / 2
     }
 
+    /// Has the shard fence those that may hold an old proposal and are out of touch. Returns whether a read should wait for that.
+    fn fence_shard(&self, cx: &mut Cx) -> bool {
+        let void = *cx.replica.common_void();
+        if self.continues_head(self.leader) {
+            return cx.replica.fence_absent(cx.env, self.leader.region, self.only_proposer(Some(&void)));
+        }
+        let mut is_in_sight = false;
+        for region in cx.quorum().others(cx.region()) {
+            if self.has_same_holders(cx, Some(&void)) && !cx.replica.is_in_touch(cx.env, region) {
+                is_in_sight |= cx.replica.fence_absent(cx.env, region, cx.replica.incarnation(region));
+            }
+        }
+        is_in_sight
+    }
+
     /// Whether every replica that may hold an old proposal is in touch with this one, or with one of its peers.
     fn can_learn_of_proposals(&self, cx: &Cx) -> bool {
         let (region, void) = (self.leader.region, Some(cx.replica.common_void()));
@@ -104,8 +122,20 @@ impl Group {
 
     /// Ends the doubt of a current read that began at that time, in one way or the other.
     pub(super) fn end_doubt(&mut self, cx: &mut Cx, began: Instant) {
-        self.ask_for_proposals(cx);
-        self.fence_if_need_be(cx, began);
+        if self.seek_proposals(cx) && cx.now().since(began) < FENCE_WITHIN {
+            cx.replica.in_doubt.insert(self.id);
+        } else {
+            self.fence_if_need_be(cx, began);
+        }
+    }
+
+    /// Does what can end a doubt without a write, and returns whether the shard's fence is in sight.
+    fn seek_proposals(&mut self, cx: &mut Cx) -> bool {
+        if self.state.can_learn_of_proposals(cx) {
+            self.ask_for_proposals(cx);
+            return false;
+        }
+        self.state.fence_shard(cx)
     }
 
     /// The same for a read at a closed time.
@@ -137,15 +167,15 @@ impl Group {
         if is_certain && self.learner.heard <= self.applied() {
             self.end_doubt(cx, cx.now());
         } else {
-            self.ask_for_proposals(cx);
+            self.seek_proposals(cx);
         }
     }
 
     /// Asks the peers what has been proposed. They may know if only this replica's link is cut, or a summary is still on its way.
     /// Script: late/a_peer_tells_a_reader_of_a_vote_that_it_has_declined
-    pub(super) fn ask_for_proposals(&mut self, cx: &mut Cx) {
+    fn ask_for_proposals(&mut self, cx: &mut Cx) {
         let is_due = self.reads.asked.is_none_or(|at| cx.now().since(at) > cx.env.patience(ASK_AGAIN_AFTER));
-        if is_due && self.state.can_learn_of_proposals(cx) {
+        if is_due {
             let is_first = self.reads.asked.replace(cx.now()).is_none();
             let question = GroupMessage::AskProposals { leader: self.state.leader, sent: cx.now() };
             for peer in cx.peers_to_ask(is_first) {

@@ -12,7 +12,7 @@ use crate::report::Event;
 use crate::writer::AfterSync;
 use crate::{
     Ballot, Footprint, Freshness, GroupMessage, Instant, Lane, LeasePolicy, MAX_REGIONS, Message, PerRegion,
-    RegionId, RegionSet,
+    RegionId, RegionSet, Vigour,
 };
 
 /// A replica reports its reads to the leader once they reach this score. A plain read scores two, and a read
@@ -29,6 +29,8 @@ const DEBT_MS: i16 = 300;
 /// A group is hot while it takes this many transactions within `HOT_WINDOW`.
 const HOT_TXNS: u16 = 32;
 const HOT_WINDOW: Duration = Duration::from_millis(1500);
+/// A reboot or a short fault is over within this time. Until then, leases and leaders that moved for reads would only have to move back.
+const LONG_OUTAGE: Duration = Duration::from_secs(20);
 const INVITE_EVERY: Duration = Duration::from_secs(1);
 
 /// What has been learnt of who uses a group. It outlasts the group's eviction from memory.
@@ -215,9 +217,14 @@ impl Group {
         }
         let lease_regions = self.learner.released.lease_regions;
         let is_lease_region = lease_regions.contains(cx.region());
-        // A visitor whose home is healthy will soon be back there, and its writes would then wait for this region.
-        // Script: placement/a_visitor_earns_no_lease_while_its_home_is_healthy
-        let may_stay = || is_lease_region || lease_regions.iter().all(|it| cx.healthy_peer(it).is_none());
+        // A visitor will soon be back at home, and its writes would then wait for this region.
+        // Script: placement/a_visitor_earns_a_lease_only_in_a_long_outage
+        let is_long_gone = |it| it != cx.region() && cx.replica.time_away(cx.env, it) > LONG_OUTAGE;
+        let may_stay = || is_lease_region || lease_regions.iter().all(is_long_gone);
+        // Only a leader can add a lease region, and reads alone replace none unless there is room for that.
+        // Script: placement/a_group_that_is_only_read_gets_a_leader_in_a_long_outage
+        let has_room = || cx.env.links.vigour == Vigour::HasRoom && !cx.env.are_cores_short();
+        let needs_leader = !is_lease_region && is_long_gone(leader.region) && has_room();
         let is_at_home = freshness == Freshness::Current || (freshness == Freshness::Visiting && may_stay());
         // A lease saves little to a read that must wait for a write, and in a hot group the next read will have to as well.
         // Script: placement/a_hot_group_keeps_no_lease_region_for_reads_that_wait_anyway
@@ -235,6 +242,9 @@ impl Group {
             self.on_interest(cx, leader.region, reads, for_update);
         } else if let Some(peer) = cx.healthy_peer(leader.region) {
             cx.tell(peer, self.id, GroupMessage::Interest { reads, for_update });
+        } else if needs_leader && reads > 1 && cx.env.applications.try_spend() {
+            self.state.usage.habits.has_applied = false;
+            self.want_filled(cx, self.applied().next());
         }
     }
 

@@ -337,6 +337,9 @@ impl Group {
         // A follower that is a whole round trip behind must still have room. Each vote that it declined would
         // be asked for again only a second later.
         let max_bytes = cx.env.settings.held_bytes / 2;
+        if !cx.env.is_below_ceiling(cx.replica.peers(), cx.replica.floor(cx.region())) {
+            return cx.env.count(Event::CeilingAwaited);
+        }
         loop {
             let last = self.state.acceptor.highest.max(self.learner.released.applied);
             let in_flight = last.since(self.applied());

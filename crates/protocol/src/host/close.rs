@@ -54,6 +54,23 @@ impl Host {
         Some(outcome)
     }
 
+    /// Takes the next step of [fencing](Replica::fence_absent) the shard's absent leaders, and returns whether an attempt has ended.
+    pub(super) fn advance_fence(&mut self, shard: Shard) -> bool {
+        let Some(replica) = self.replicas.get_mut(shard) else { return false };
+        let has_ended = replica.advance_absences(&mut self.env);
+        self.fencing.extend(replica.is_fencing().then_some(shard));
+        self.taking_census.extend(replica.is_taking_census().then_some(shard));
+        has_ended
+    }
+
+    pub(super) fn advance_fences(&mut self) {
+        for shard in std::mem::take(&mut self.fencing) {
+            if self.advance_fence(shard) {
+                self.wake_reads_in_doubt(shard);
+            }
+        }
+    }
+
     /// Lets the reads look again that wait for word of a shard's proposals.
     pub(super) fn wake_reads_in_doubt(&mut self, shard: Shard) {
         let waiting = self.replicas.get_mut(shard).map(|replica| std::mem::take(&mut replica.in_doubt));

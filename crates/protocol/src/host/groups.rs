@@ -320,6 +320,9 @@ impl Host {
         if !replica.barriers.is_empty() {
             self.at_barrier.insert(shard);
         }
+        if replica.is_fencing() {
+            self.fencing.insert(shard);
+        }
         if let Some(idle) = group.rest() {
             match has_only_caught_up {
                 true => cache.put_in_passing(id, idle),

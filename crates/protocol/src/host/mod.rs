@@ -59,6 +59,8 @@ pub struct Host {
     /// The shards in which a peer waits for this node, which has no replica of them.
     summoned: BTreeSet<Shard>,
     taking_census: BTreeSet<Shard>,
+    /// The shards that are fencing an absent leader.
+    fencing: BTreeSet<Shard>,
     groups_due: Instant,
     replicas_due: Instant,
     housekeeping_due: Instant,
@@ -113,6 +115,7 @@ impl Host {
             at_barrier: BTreeSet::new(),
             summoned: BTreeSet::new(),
             taking_census: BTreeSet::new(),
+            fencing: BTreeSet::new(),
             groups_due: now,
             replicas_due: now,
             housekeeping_due: now + HOUSEKEEPING_EVERY,
@@ -209,6 +212,9 @@ impl Host {
                 self.env.links.on_pong(now, peer, pong);
                 self.pass_barriers();
             }
+            Message::Ceiling(ceiling) => {
+                self.env.links.all.get_mut(peer).into_iter().for_each(|it| it.ceilings.theirs = Some(ceiling))
+            }
             Message::Shard(shard, ShardMessage::Claim(claim)) if self.replicas.get(shard).is_none() => {
                 self.note_summons(shard, &claim)
             }
@@ -218,14 +224,19 @@ impl Host {
                 message @ (ShardMessage::Close(_)
                 | ShardMessage::Floors(_)
                 | ShardMessage::AskCensus { .. }
-                | ShardMessage::CensusTaken { .. }),
+                | ShardMessage::CensusTaken { .. }
+                | ShardMessage::AskAllowance { .. }
+                | ShardMessage::Allowed { .. }),
             ) => {
+                let brings_floors = matches!(message, ShardMessage::Floors(_));
                 if let Some(replica) = self.replicas.get_mut(shard) {
                     replica.receive(&mut self.env, peer, message);
                     self.unfinished.extend(replica.has_bars_to_set().then_some(shard));
                     self.taking_census.extend(replica.is_taking_census().then_some(shard));
                 }
-                self.wake_reads_in_doubt(shard);
+                if self.advance_fence(shard) || brings_floors {
+                    self.wake_reads_in_doubt(shard);
+                }
             }
             Message::Shard(shard, message) => {
                 self.with_replica(shard, |replica, env| replica.receive(env, peer, message))
@@ -481,7 +492,8 @@ impl Host {
     /// When [`Host::tick`] is next due.
     pub fn deadline(&self) -> Instant {
         let groups = self.groups.has_busy().then_some(self.groups_due);
-        let has_shards = !self.unfinished.is_empty() || !self.taking_census.is_empty();
+        let has_shards =
+            [&self.unfinished, &self.taking_census, &self.fencing].iter().any(|it| !it.is_empty());
         let replicas = (has_shards || self.env.backlog.has_queued()).then_some(self.replicas_due);
         [groups, replicas, Some(self.env.links.next_ping())]
             .into_iter()
@@ -518,6 +530,7 @@ impl Host {
             self.replicas_due = now + POLL_REPLICAS_EVERY;
             self.poll_replicas();
             self.advance_censuses();
+            self.advance_fences();
         }
         if self.housekeeping_due <= now {
             self.housekeeping_due = now + HOUSEKEEPING_EVERY;

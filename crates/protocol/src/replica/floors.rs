@@ -253,6 +253,7 @@ impl Replica {
             self.closing.note_synced(env.writer.synced());
             self.closing.saving.pop_if(|(seq, _)| *seq == env.writer.open());
             self.closing.saving.push((env.writer.open(), raised));
+            env.note_floor(raised.highest());
             self.save(env);
         }
     }

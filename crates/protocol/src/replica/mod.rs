@@ -1,5 +1,7 @@
 //! One node's replica of one shard: its status, and which nodes count as its four peers.
 
+mod absence;
+mod allowance;
 mod bars;
 mod census;
 mod farewell;
@@ -20,6 +22,7 @@ mod void;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+pub use allowance::Allowance;
 pub(crate) use census::Progress;
 use floors::Closing;
 pub use floors::Floors;
@@ -112,7 +115,7 @@ pub(crate) struct Replica {
     pub copies: VecDeque<(GroupId, Stored)>,
     /// The round of pings that each waiting read needs, in order.
     pub barriers: VecDeque<(u64, GroupId)>,
-    /// The groups whose reads wait for a peer's floor.
+    /// The groups whose reads wait for a peer's floor, or for the shard's fence.
     pub in_doubt: BTreeSet<GroupId>,
     recovery: Option<Recovery>,
     succession: Succession,
@@ -122,6 +125,9 @@ pub(crate) struct Replica {
     /// As in [`ReplicaRecord::census`].
     pub census: crate::Census,
     counting: census::Counting,
+    /// The newest first.
+    allowances: Vec<allowance::Remembered>,
+    absences: Vec<absence::Absence>,
     /// The regions whose replica has a new holder, so that groups must forget what they heard from the old
     /// one.
     pub replaced: RegionSet,
@@ -176,11 +182,14 @@ impl Replica {
             reserving: reserve::Reserving::resuming(record.reserve),
             census: record.census,
             counting: Default::default(),
+            allowances: Vec::new(),
+            absences: Vec::new(),
             replaced: RegionSet::NONE,
         };
         if let ReplicaStatus::Recovering { .. } = record.status {
             replica.recovery = Some(Recovery::new(env, Mandate::Resume));
         }
+        env.note_floor(replica.floor(env.me.region));
         replica.save(env);
         replica
     }
@@ -314,6 +323,12 @@ impl Replica {
             ShardMessage::Census(census) => self.on_census(peer, &census),
             ShardMessage::Reserve { time, sent } => self.on_reserve(env, peer, time, sent),
             ShardMessage::Reserved { time, sent } => self.on_reserved(env, peer, time, sent),
+            ShardMessage::AskAllowance { region, incarnation, sent } => {
+                self.on_ask_allowance(env, peer, (region, incarnation), sent)
+            }
+            ShardMessage::Allowed { region, incarnation, sent, allowance } => {
+                self.on_allowed(peer, (region, incarnation), sent, allowance)
+            }
         }
     }
 
@@ -469,6 +484,7 @@ impl Replica {
         self.save(env);
         self.announce(env);
         self.choose_peers(env);
+        (self.allowances, self.absences) = Default::default();
         env.out.notices.push(Notice::ReplicaStatus { shard: self.shard, status });
     }
 

@@ -1,5 +1,7 @@
 //! Up to what time this replica knows of the votes that others have cast. See `group/fence.rs`.
 
+use std::time::Duration;
+
 use super::Replica;
 use crate::context::Env;
 use crate::{Ballot, GroupId, Incarnation, Instant, PerRegion, RegionId, Slot};
@@ -41,6 +43,14 @@ impl Replica {
         self.marks.add(group, Slot(0));
         let marked = self.marked_promises.entry(group).or_default();
         *marked = ballot.max(*marked);
+    }
+
+    /// For how long that region's replica has been unhealthy or out of good standing.
+    pub fn time_away(&self, env: &Env, region: RegionId) -> Duration {
+        let link = self.holder(region).and_then(|holder| env.links.get(holder));
+        let left =
+            self.streams.get(region.index()).filter(|it| it.peer().is_none()).map_or(env.now, |it| it.since);
+        env.now.since(link.map_or(left, |link| link.healthy_at.min(left)).max(env.started))
     }
 
     /// Whether that replica can send its votes to this one, or to a peer. No read relies on it.

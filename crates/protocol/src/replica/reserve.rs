@@ -50,8 +50,8 @@ impl Reserving {
 impl Replica {
     /// Does what is due to have `time` reserved, and returns whether the peers may be asked to close it.
     pub(super) fn reserve(&mut self, env: &mut Env, time: u64) -> bool {
-        let Some((date, told_at)) = env.date else { return true };
-        let free_until = date.saturating_add((env.now.since(told_at) + FREE_LEAD).as_micros() as u64);
+        let Some(date) = env.date() else { return true };
+        let free_until = date.saturating_add(FREE_LEAD.as_micros() as u64);
         if time <= free_until || Rule::EarlyTimesAreReserved.is_off() {
             return true;
         }

@@ -6,7 +6,9 @@ use crate::context::Env;
 use crate::link::Link;
 use crate::report::Event;
 use crate::rules::Rule;
-use crate::{Cursor, GroupId, Incarnation, Instant, NodeId, PerRegion, ReadStamp, RegionId, Scope, Slot};
+use crate::{
+    Cursor, GroupId, Holder, Incarnation, Instant, NodeId, PerRegion, ReadStamp, RegionId, Scope, Slot,
+};
 
 /// What this replica has heard from one peer.
 #[derive(Clone, Debug, Default)]
@@ -16,6 +18,8 @@ pub(super) struct Stream {
     pub cursor: Option<Cursor>,
     /// The replica's epoch in which this source began.
     epoch: u64,
+    /// When it began, or when the last one ended.
+    pub since: Instant,
     /// The summary of what was missed, until all of it is here.
     pub gap: Option<Pull>,
     /// What [`Stream::votes_known_until`] said when the source last changed.
@@ -57,6 +61,12 @@ impl Stream {
         self.gap.is_none() || Rule::NoGap.is_off()
     }
 
+    /// The peer, once it has answered a ping that followed this replica's claim. It then counts no earlier holder of this replica.
+    pub fn answering_holder(&self, env: &Env) -> Option<Holder> {
+        let Source { node, incarnation, .. } = self.source?;
+        (env.links.get(node)?.heard_until()? > self.since).then_some(Holder { incarnation, node })
+    }
+
     /// The incarnation that was last heard without a gap, and the time before which all its votes are known.
     pub fn votes_known_until(&self, env: &Env) -> Option<(Incarnation, Instant)> {
         let source = self.source.filter(|_| self.is_gapless());
@@ -74,7 +84,7 @@ impl Stream {
 
     fn switch(&mut self, env: &Env, source: Option<Source>) {
         self.advance_cursor(env);
-        self.known_earlier = self.votes_known_until(env);
+        (self.known_earlier, self.since) = (self.votes_known_until(env), env.now);
         (self.source, self.floors, self.census, self.bound) = (source, Default::default(), 0, None);
         self.gap = source.map(|source| {
             let usable = |cursor: &Cursor| {
@@ -89,6 +99,7 @@ impl Stream {
 impl Replica {
     /// Decides, from the claims and the table, whose stream counts for each region.
     pub(super) fn choose_peers(&mut self, env: &Env) {
+        self.remember_allowances(env);
         for region in env.quorum().others(env.me.region) {
             let mut claims = self.claims.iter().filter(|(node, _)| node.region == region && self.is_good());
             let source =

@@ -157,6 +157,9 @@ impl Replica {
                 Voiding { void: reached.void.combine(Void::before(&self.table), Ord::max), ..reached }
             }
         };
+        if next.stage == Stage::Level {
+            self.note_possible_heirs();
+        }
         self.reach(env, next);
         true
     }

@@ -1,6 +1,8 @@
 //! Exhaustive checks of small models of the protocol. A real host has far too many states.
 
 mod agreement;
+mod ceiling;
+mod closing;
 mod creation;
 mod farewell;
 mod lease;
@@ -14,6 +16,8 @@ use quorate_protocol::rules::Rule;
 use stateright::{Checker, Expectation, HasDiscoveries, Model};
 
 use self::agreement::Agreement;
+use self::ceiling::Ceilings;
+use self::closing::Closing;
 use self::creation::Creation;
 pub use self::creation::CreationBug;
 use self::farewell::Farewells;
@@ -26,6 +30,10 @@ use self::void::Voiding;
 pub enum Check {
     /// One value is chosen in each of so many slots, with so many ballots.
     Agreement { slots: usize, ballots: u8 },
+    /// A majority's allowances bound the floors of an absent leader's entries, through so many faults.
+    Ceilings { faults: u8 },
+    /// A majority and a group's leader close a time in it, although so many disks are lost.
+    Closing { losses: u8 },
     /// Creating a cluster never lets a node vote twice. `bug` plants a known fault.
     Creation { founders: usize, attempts: usize, mishaps: u8, bug: Option<CreationBug> },
     /// No disk that lacks a vote comes back on the word of a farewell's witnesses.
@@ -57,6 +65,10 @@ impl Check {
         use Mishap::*;
         &[
             Check::Agreement { slots: 1, ballots: 3 },
+            Check::Ceilings { faults: 1 },
+            Check::Closing { losses: 0 },
+            Check::ThreeRegions(&Check::Ceilings { faults: 4 }),
+            Check::ThreeRegions(&Check::Closing { losses: 2 }),
             Check::Creation { founders: 3, attempts: 2, mishaps: 2, bug: None },
             Check::Farewells { starts: 2, stops: 1, draws: 1 },
             Check::Leases { is_lease_region: [true, false], faults: 1 },
@@ -87,6 +99,8 @@ impl Check {
         use Mishap::*;
         &[
             Check::Agreement { slots: 2, ballots: 2 },
+            Check::Ceilings { faults: 3 },
+            Check::Closing { losses: 1 },
             Check::Creation { founders: 3, attempts: 2, mishaps: 3, bug: None },
             Check::Creation { founders: 3, attempts: 3, mishaps: 1, bug: None },
             Check::Creation { founders: 5, attempts: 2, mishaps: 1, bug: None },
@@ -125,6 +139,8 @@ impl Check {
             Check::Creation { founders, attempts, mishaps, bug } => {
                 explore(Creation { bug, founders, attempts, mishaps }, threads)
             }
+            Check::Ceilings { faults } => explore(Ceilings::<PEERS> { without, faults }, threads),
+            Check::Closing { losses } => explore(Closing::<REGIONS> { without, losses }, threads),
             Check::Voiding => explore(Voiding::<REGIONS> { without }, threads),
             Check::Farewells { starts, stops, draws } => {
                 explore(Farewells::<PEERS> { without, starts, stops, draws }, threads)

@@ -68,7 +68,11 @@ impl Plan {
             closes_often: matches!(seed % 31, 2 | 4..=8 | 20..=23),
             closes_early: seed % 7 == 2,
             closes_single_groups: seed % 37 < 9,
-            is_partly_upgraded: seed % 7 == 5,
+            undated: match seed % 14 {
+                5 => (Nodes::ALL, 2),
+                12 => (Nodes::of_regions(Rng::with_seed(!seed).regions(quorum)), 1),
+                _ => (Nodes::default(), 1),
+            },
             forecasters: match seed % 19 {
                 0..3 => Nodes::default(),
                 3..6 => Nodes::of_regions(Rng::with_seed(seed).regions(quorum)),

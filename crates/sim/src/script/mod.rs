@@ -187,13 +187,14 @@ impl goldenscript::Runner for Script {
 
 fn setup(options: &[(String, String)], base: Option<Settings>) -> Result<Setup, Box<dyn Error>> {
     let mut settings = Settings { shards: 1, ..base.unwrap_or_default() };
-    let mut forecasters = Nodes::ALL;
+    let (mut forecasters, mut undated) = (Nodes::ALL, Nodes::default());
     for (name, value) in options {
         match (name.as_str(), value.as_str()) {
             ("readers", "all") => settings.lease_policy = LeasePolicy::All,
             ("readers", "none") => settings.lease_policy = LeasePolicy::None,
             ("trusts_own_clock", _) => settings.trusts_own_clock = value.parse()?,
             ("forecasts", "none") => forecasters = Nodes::default(),
+            ("undated", _) => undated = value.parse()?,
             ("regions", _) => settings.quorum = value.parse::<usize>()?.try_into()?,
             ("shards", _) => settings.shards = value.parse()?,
             ("first_reads", _) => settings.first_reads = value.parse()?,
@@ -231,7 +232,7 @@ fn setup(options: &[(String, String)], base: Option<Settings>) -> Result<Setup, 
         closes_often: false,
         closes_early: false,
         closes_single_groups: false,
-        is_partly_upgraded: false,
+        undated: (undated, 1),
         forecasters,
         seed: 0,
     })

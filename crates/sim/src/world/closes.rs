@@ -106,20 +106,20 @@ impl World {
 
     pub(super) fn pursue_close(&mut self, node: Node, mut close: Close) {
         let Close { shard, time, began, is_readable, is_idle } = close;
+        let step = match is_idle {
+            _ if self.setup.closes_single_groups => Host::close_to_fence,
+            true => Host::close_idly,
+            false => Host::close,
+        };
+        let outcome = self.call(node, |host, now| (step(host, now, shard, time, began), now.since(began)));
         if !is_readable
             && self.call(node, |host, now| host.close_to_fence(now, shard, time, began)) == Some(true)
         {
             close.is_readable = true;
             self.read_some_at(node, shard, time);
         }
-        if self.setup.closes_single_groups {
-            if !close.is_readable && self.call(node, |_, now| now.since(began).as_secs() < 5) {
-                self.schedule(node, 5 * MILLIS, Local::Close(close));
-            }
-            return;
-        }
-        let step = if is_idle { Host::close_idly } else { Host::close };
-        match self.call(node, |host, now| (step(host, now, shard, time, began), now.since(began))) {
+        match outcome {
+            (Some(true), _) if self.setup.closes_single_groups => {}
             (Some(true), _) => self.note_closed(node, shard, time),
             (Some(false), waited) if waited.as_secs() < 5 => {
                 self.schedule(node, 5 * MILLIS, Local::Close(close))

@@ -188,8 +188,9 @@ impl World {
             tick_at: Micros::MAX,
             idle_ticks: 0,
         });
-        if !self.setup.is_partly_upgraded || self.random.u8(..3) > 0 {
-            self.call(node, |host, booted| host.set_date(booted, now));
+        let (undated, one_in) = self.setup.undated;
+        if !undated.contains(node) || !self.machine(node).lives.is_multiple_of(one_in) {
+            self.call(node, |host, booted| host.set_date(booted, now.max(1)));
         }
         self.started(node);
     }

@@ -63,8 +63,8 @@ pub struct Setup {
     pub closes_early: bool,
     /// Whether they are closed only for reads of single groups, so that no bar and no census helps those.
     pub closes_single_groups: bool,
-    /// Whether some processes are never told the date, and so behave as in a cluster that has not been upgraded.
-    pub is_partly_upgraded: bool,
+    /// Of these nodes' processes, one in so many is never told the date, and so behaves as if the cluster had not been upgraded.
+    pub undated: (Nodes, u32),
     /// How old the reading is that reads are stamped with. With zero they are those of direct callers, who stamp nothing.
     pub stamp_age: Micros,
     /// The nodes whose disks make forecasts. The others decline, as a real one does that is short of memory.

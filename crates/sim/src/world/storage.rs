@@ -81,7 +81,7 @@ impl World {
     /// Once the counter covers a record, the node may act on it, and no older disk may pass for fresh.
     fn hold_to(&mut self, node: Node, record: &Record) {
         match record {
-            Record::Vote(group, vote) => self.oracle.voted(node, *group, vote),
+            Record::Vote(group, vote) => self.oracle.voted(node, *group, vote, self.agenda.now),
             Record::AcceptorState(group, acceptor)
                 if acceptor.leading && Some(&acceptor.promise) > self.oracle.leaders.get(group) =>
             {
