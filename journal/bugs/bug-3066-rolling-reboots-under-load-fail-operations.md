@@ -8,9 +8,9 @@
 
 **The cause.** Each group needs a fence after its leader's reboot, and [the cores are short](../protocol/when-the-cores-are-short.md) for those beside the load.
 
-**What is left.** That entry says what was tried. Nothing has been since.
+**What is left.** That entry says what was tried first. From version 14, [one close fences a whole shard](../protocol/a-ceiling-fences-an-absent-leader.md), and reads take no slots. Near saturation, calls can still fail for other reasons.
 
 **Run again,** once each: `quorate bench comeback --writes 900 --users 20000 --partitions 1 --reboot-every 12 --seconds 10 --fault reboots --rest 8`. Five nodes, their gateways and the load shared four cores with other programs, so this was at saturation or beyond.
 During the reboots, `729cc945` failed 15,537 of 53,861 writes and 34 reads. Today's code failed 9,202 of 53,628 and no read, and 59 writes before any fault. No answer was wrong. Nothing was fixed, so the difference is probably noise.
 
-**The test** is `known_issue_3066_the_groups_of_a_leader_that_reboots_are_read_without_a_slot_each`, in the simulator. It shows the cause, and is expected to fail. The failures themselves take minutes of load near saturation.
+**The test** of that cause is `the_groups_of_a_leader_that_reboots_are_read_without_a_slot`, in the simulator. The failures themselves take minutes of load near saturation.

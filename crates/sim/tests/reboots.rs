@@ -2,18 +2,16 @@
 
 use quorate_sim::script::Script;
 
-/// Near saturation, these slots take the place of clients' writes.
+/// Bug 3066. Near saturation, such slots would take the place of clients' writes.
 #[test]
-#[should_panic(expected = "known issue 3066:")]
-fn known_issue_3066_the_groups_of_a_leader_that_reboots_are_read_without_a_slot_each() {
+fn the_groups_of_a_leader_that_reboots_are_read_without_a_slot() {
     let in_each_group =
         |commands| String::from_iter((0..8).map(|group| format!("group {group}\n{commands}\n")));
     let (writes, reads) = (in_each_group("write a x=1"), in_each_group("visit b x\nlog"));
     let played =
         Script::play(&format!("cluster\n{writes}run 1000\npower_off a\nrun 2000\n{reads}---\n")).unwrap();
     assert_eq!(played.matches("b reads x=1").count(), 8, "{played}");
-    let fences = played.matches("slot 2: ").count();
-    assert!(fences <= 1, "known issue 3066: eight reads take {fences} slots");
+    assert!(!played.contains("slot 2: "), "{played}");
 }
 
 #[test]
