@@ -44,6 +44,8 @@ pub(crate) struct Env {
     pub unapplied_shares: UnappliedShares,
     /// What [`Host::set_date`](crate::Host::set_date) was last told, and when.
     pub date: Option<(u64, Instant)>,
+    /// No replica here has a lower floor, and none will after a restart (`host/pushed_floors.rs`).
+    pub pushed_floor: u64,
 }
 
 /// If too many released entries waited for the disk when that was last measured, how many bytes of them one group may

@@ -37,6 +37,8 @@ pub(crate) struct Link {
     pub since: Option<Instant>,
     pub lease: Lease,
     pub ceilings: Ceilings,
+    /// The floor that the peer has pushed in this session, for all its shards.
+    pub floor: u64,
     last_ping: Instant,
     next_ping: Instant,
     /// The newest pong of this session, and when it came.
@@ -197,7 +199,7 @@ impl Links {
             if link.since.take().is_some() {
                 self.unsettled_until = now + SETTLES_IN;
             }
-            (link.pong, link.clock, link.ceilings) = Default::default();
+            (link.pong, link.clock, link.ceilings, link.floor) = Default::default();
             link.lease.end_session();
         }
         self.are_healthy = false;

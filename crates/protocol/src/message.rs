@@ -44,6 +44,9 @@ pub enum Message {
     /// No entry that the sender has proposed has a higher floor, and none will until a majority has had a higher ceiling. It is sent from
     /// version 14.
     Ceiling(u64),
+    /// All the sender's replicas have at least this floor, durably. If it `is_wanted`, the listener is to tell of its own too. It is sent
+    /// from version 14.
+    Floor { floor: u64, is_wanted: bool },
 }
 
 /// A heartbeat. Its answer shows that the peer is alive, passes barriers, and renews the sender's lease.

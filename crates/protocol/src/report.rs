@@ -210,6 +210,7 @@ events! {
     CensusTaken "census_taken",
     ReserveAsked "reserve_asked",
     CeilingAwaited "ceiling_awaited",
+    FloorPushed "floor_pushed",
     ShardFenced "shard_fenced",
     SlotNoted "slot_noted",
     LowVoteDropped "low_vote_dropped",

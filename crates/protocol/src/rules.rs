@@ -264,6 +264,10 @@ rules! {
     ShardFencesCloseATime,
     /// That fence does not cover the heir of the absent leader.
     ShardFencesSpareHeirs,
+    /// A floor that is told unasked waits for the votes that were cast before it.
+    PushedFloorFollowsVotes,
+    /// A restart raises every floor to the limit up to which floors may have been told.
+    RestartTakesTheFloorLimit,
 }
 
 #[cfg(feature = "sabotage")]

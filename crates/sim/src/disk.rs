@@ -149,6 +149,7 @@ pub enum Change {
 #[derive(Clone, Debug, Default)]
 pub struct Image {
     pub stamp: Stamp,
+    pub floor_limit: u64,
     pub replicas: BTreeMap<Shard, ReplicaRecord>,
     pub groups: BTreeMap<GroupId, Group>,
     pub stopped: BTreeMap<GroupId, Stop>,
@@ -246,6 +247,7 @@ impl Image {
             Record::Replica(shard, record) => drop(self.replicas.insert(*shard, (**record).clone())),
             Record::Stop(group, Some(stop)) => drop(self.stopped.insert(*group, *stop)),
             Record::Stop(group, None) => drop(self.stopped.remove(group)),
+            Record::FloorLimit(limit) => self.floor_limit = *limit,
             Record::Forget(shard) => {
                 self.stopped.retain(|group, _| group.shard(shards) != *shard);
                 self.replicas.remove(shard);
@@ -279,6 +281,7 @@ impl Image {
         let those =
             |is: fn(&Group) -> bool| self.groups.iter().filter(|it| is(it.1)).map(|it| *it.0).collect();
         Saved {
+            floor_limit: self.floor_limit,
             damaged: those(|group| group.is_damaged),
             left_behind: those(|group| group.acceptor.decided.is_some()),
             stamp: self.stamp,

@@ -175,6 +175,7 @@ fn saved(memory: &Memory) -> Saved {
     let mut unsettled = Vec::from_iter(highest);
     unsettled.sort_unstable();
     Saved {
+        floor_limit: memory.metadata.floor_limit,
         stamp: metadata.stamp,
         counter: None,
         is_old: false,

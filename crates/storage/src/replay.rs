@@ -77,7 +77,7 @@ pub fn replay(parts: &Parts, cut: Cut, bad_blocks: BadBlocks) -> Result<Replayed
             | Logged::ReplicaWithCensus(shard, _)
             | Logged::ReplicaWithReserve(shard, ..) => shard.partition(parts.format.partitions),
             Logged::Stop(group, _) => parts.partition_of(group),
-            Logged::Stamp(partition, _) => partition,
+            Logged::Stamp(partition, _) | Logged::FloorLimit(partition, _) => partition,
             Logged::NodeValue(..) => Partition(0),
         };
         parts.memory(partition).perform(&record, at);

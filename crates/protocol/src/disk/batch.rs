@@ -20,6 +20,8 @@ pub enum Record {
     /// Deletes the replica's record and all of the shard's groups. Those that are stopped are kept aside
     /// first.
     Forget(Shard),
+    /// Replaces the time up to which the floors of all replicas may rise without being saved. It is written from version 14.
+    FloorLimit(u64),
 }
 
 /// How far a disk has been written. A copy outside the data folder is the freshness counter.
@@ -79,6 +81,8 @@ pub struct Saved {
     pub damaged: Vec<GroupId>,
     /// The groups whose acceptor states have a [`decided`](AcceptorState::decided).
     pub left_behind: Vec<GroupId>,
+    /// The last [`Record::FloorLimit`], or 0.
+    pub floor_limit: u64,
 }
 
 impl Saved {

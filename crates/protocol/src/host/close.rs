@@ -13,12 +13,14 @@ impl Host {
     /// Once it is, this replica has heard of every slot that can give a version of at most `time`, other than by an intent.
     /// It is no barrier, since it says nothing of later versions.
     pub fn close(&mut self, now: Instant, shard: Shard, time: u64, began: Instant) -> Option<bool> {
+        self.note_close(now, time);
         self.pursue_close(now, shard, |replica, env| replica.close(env, time, began))
     }
 
     /// The same for a read of one group with [`Freshness::Closed`](crate::Freshness::Closed). That waits for the group's
     /// leader or fences it, and so needs only a majority here.
     pub fn close_to_fence(&mut self, now: Instant, shard: Shard, time: u64, began: Instant) -> Option<bool> {
+        self.note_close(now, time);
         self.pursue_close(now, shard, |replica, env| replica.close_to_fence(env, time, began))
     }
 

@@ -6,6 +6,7 @@ mod digests;
 pub(crate) mod fitness;
 mod groups;
 mod narrow_links;
+mod pushed_floors;
 mod replicas;
 mod turns;
 mod votes;
@@ -16,6 +17,7 @@ use std::time::Duration;
 pub use barrier::{Lag, ShardBarrier};
 use digests::Digests;
 use groups::Groups;
+use pushed_floors::Pushing;
 
 use crate::backlog::Backlog;
 use crate::context::{Env, Random, UnappliedShares};
@@ -61,6 +63,7 @@ pub struct Host {
     taking_census: BTreeSet<Shard>,
     /// The shards that are fencing an absent leader.
     fencing: BTreeSet<Shard>,
+    pushing: Pushing,
     groups_due: Instant,
     replicas_due: Instant,
     housekeeping_due: Instant,
@@ -88,6 +91,8 @@ impl Host {
             now,
             started: now,
             date: None,
+            // Script: times/a_pushed_floor_outlasts_a_crash
+            pushed_floor: if Rule::RestartTakesTheFloorLimit.is_off() { 0 } else { saved.floor_limit },
             applications: Applications::new(settings.first_reads),
             me,
             settings,
@@ -116,6 +121,7 @@ impl Host {
             summoned: BTreeSet::new(),
             taking_census: BTreeSet::new(),
             fencing: BTreeSet::new(),
+            pushing: Pushing::resuming(saved.floor_limit),
             groups_due: now,
             replicas_due: now,
             housekeeping_due: now + HOUSEKEEPING_EVERY,
@@ -212,6 +218,7 @@ impl Host {
                 self.env.links.on_pong(now, peer, pong);
                 self.pass_barriers();
             }
+            Message::Floor { floor, is_wanted } => self.on_pushed_floor(peer, floor, is_wanted),
             Message::Ceiling(ceiling) => {
                 self.env.links.all.get_mut(peer).into_iter().for_each(|it| it.ceilings.theirs = Some(ceiling))
             }
@@ -616,6 +623,9 @@ impl Host {
     /// Sends what has become durable. Every call ends with this, so that no pong can name a position whose
     /// votes are not yet in the stream.
     fn finish(&mut self) {
+        if self.env.links.next_ping() <= self.env.now {
+            self.push_floors();
+        }
         while let Some(action) = self.env.writer.next_due() {
             match action {
                 AfterSync::Vote(vote) => self.send_vote(vote),

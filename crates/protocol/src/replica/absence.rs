@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use super::{Allowance, Replica};
+use super::{Allowance, MAX_GAP, Replica};
 use crate::context::Env;
 use crate::report::Event;
 use crate::rules::Rule;
@@ -20,8 +20,6 @@ const AWAITED_FOR: Duration = Duration::from_millis(1500);
 const GIVEN_UP_AFTER: Duration = Duration::from_secs(5);
 /// An absence in which no read has been interested for this long is forgotten.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
-/// Floors never fall, so no read raises them to a time that is further than this from the last, or from the date. A wrong clock may have given it.
-const MAX_GAP: Duration = Duration::from_secs(120);
 
 /// What is known of the proposals of an incarnation that cannot be heard.
 #[derive(Clone, Debug)]

@@ -26,6 +26,8 @@ const BAR_IN_TOUCH_AFTER: Duration = Duration::from_secs(3);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(300);
 /// A link loses nothing while it is up, so a peer that has yet to answer is asked again only after this long.
 const REPEAT_AFTER: Duration = Duration::from_secs(4);
+/// Floors never fall. So none is raised unasked to a time that is this far from it, or from the date, which a wrong clock may have given.
+pub(crate) const MAX_GAP: Duration = Duration::from_secs(120);
 
 /// For each region, the least floor that its entries must have for this replica to vote on them. That of the replica's
 /// own region is the floor that it gives its entries, and no other is higher. They only rise.
@@ -137,8 +139,11 @@ impl Replica {
     fn floors_told_by(&self, env: &Env, region: RegionId) -> Floors {
         match self.streams.get(region.index()) {
             _ if region == env.me.region && Rule::FloorIsSyncedFirst.is_off() => self.closing.floors,
-            _ if region == env.me.region => self.closing.saved,
-            Some(stream) if stream.is_gapless() => stream.floors,
+            _ if region == env.me.region => self.closing.saved.with(region, env.pushed_floor),
+            Some(stream) if stream.is_gapless() => {
+                let link = stream.peer().and_then(|peer| env.links.get(peer));
+                stream.floors.with(region, link.map_or(0, |link| link.floor))
+            }
             _ => Floors::default(),
         }
     }
@@ -256,6 +261,11 @@ impl Replica {
             env.note_floor(raised.highest());
             self.save(env);
         }
+    }
+
+    /// The host's limit stands in for a record of that.
+    pub fn take_pushed_floor(&mut self, env: &Env) {
+        self.closing.floors = self.closing.floors.with(env.me.region, env.pushed_floor);
     }
 
     pub(super) fn on_close(&mut self, env: &mut Env, peer: NodeId, floors: Floors) {

@@ -26,10 +26,12 @@ pub use allowance::Allowance;
 pub(crate) use census::Progress;
 use floors::Closing;
 pub use floors::Floors;
+pub(crate) use floors::MAX_GAP;
 pub use mandate::Mandate;
 use marks::Marks;
 pub(crate) use pull::PageBudget;
 use recovery::Recovery;
+pub(crate) use reserve::FREE_LEAD;
 use stream::{Checkpoint, Stream};
 use void::Succession;
 pub use void::{Void, Voiding};
@@ -189,6 +191,7 @@ impl Replica {
         if let ReplicaStatus::Recovering { .. } = record.status {
             replica.recovery = Some(Recovery::new(env, Mandate::Resume));
         }
+        replica.take_pushed_floor(env);
         env.note_floor(replica.floor(env.me.region));
         replica.save(env);
         replica

@@ -16,7 +16,7 @@ use crate::writer::AfterSync;
 use crate::{Instant, Lane, Message, NodeId, Seq, ShardMessage};
 
 /// A time that is no further beyond the date needs no reserve. Sound clocks differ by this much.
-const FREE_LEAD: Duration = Duration::from_millis(500);
+pub(crate) const FREE_LEAD: Duration = Duration::from_millis(500);
 /// A link loses nothing while it is up, so a request is repeated only after this long, or when a peer has come or gone.
 const REPEAT_AFTER: Duration = Duration::from_secs(4);
 

@@ -67,6 +67,7 @@ impl Plan {
             stamp_age: if matches!(seed % 9, 4 | 7) { 0 } else { USUAL_STAMP_AGE },
             closes_often: matches!(seed % 31, 2 | 4..=8 | 20..=23),
             closes_early: seed % 7 == 2,
+            closes_the_past: seed % 41 < 16,
             closes_single_groups: seed % 37 < 9,
             undated: match seed % 14 {
                 5 => (Nodes::ALL, 2),

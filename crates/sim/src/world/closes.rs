@@ -58,10 +58,12 @@ impl World {
         for node in self.awake().iter().filter(|_| self.now() < self.setup.closes_until).collect::<Vec<_>>() {
             if self.random.u8(..if self.setup.closes_often { 8 } else { 24 }) == 0 {
                 let shard = Shard(self.random.u16(..self.setup.settings.shards));
-                // Its wall clock may show anything.
-                let time = self.now()
-                    + self.random.u64(1..SECOND)
-                    + if self.setup.closes_early { FAR_AHEAD } else { 0 };
+                // Its wall clock may show anything. Floors that follow the date close the recent past unasked.
+                let time = match self.random.u64(1..SECOND) {
+                    lead if self.setup.closes_early => self.now() + lead + FAR_AHEAD,
+                    lag if self.setup.closes_the_past => self.now().saturating_sub(lag / 5) + 1,
+                    lead => self.now() + lead,
+                };
                 let is_idle = !self.setup.closes_often && self.random.bool();
                 if self.setup.closes_early
                     && let Some(survey) = self.survey(node, shard)

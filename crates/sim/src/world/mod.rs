@@ -61,6 +61,8 @@ pub struct Setup {
     pub closes_often: bool,
     /// Whether those times are far ahead of the date, so that each must be reserved. Nodes then also ask for bounds on the floors.
     pub closes_early: bool,
+    /// Whether they have otherwise just passed.
+    pub closes_the_past: bool,
     /// Whether they are closed only for reads of single groups, so that no bar and no census helps those.
     pub closes_single_groups: bool,
     /// Of these nodes' processes, one in so many is never told the date, and so behaves as if the cluster had not been upgraded.

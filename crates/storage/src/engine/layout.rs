@@ -9,6 +9,7 @@
 //! | `meta`    | `format`                   | the store's version, and then its [`Format`]           |
 //! | `meta`    | `cut`                      | `Cut`: where in the vote log this checkpoint was taken |
 //! | `meta`    | `stamp/`, partition        | `Stamp`                                                |
+//! | `meta`    | `limit/`, partition        | the limit of its pushed floors, once it has one        |
 //! | `meta`    | `replica/`, shard          | `ReplicaRecord`                                        |
 //! | `meta`    | `reserve/`, shard          | the replica's reserve, once it has one                 |
 //! | `meta`    | `taken/`, shard            | `Census`, once one has been taken                      |
@@ -42,6 +43,7 @@ pub const LAST_GROUP: GroupId = GroupId([u8::MAX; GROUP_LEN]);
 pub const FORMAT: &[u8] = b"format";
 pub const CUT: &[u8] = b"cut";
 pub const STAMP: &[u8] = b"stamp/";
+pub const FLOOR_LIMIT: &[u8] = b"limit/";
 pub const NODE: &[u8] = b"node/";
 pub const CATALOG: &[u8] = b"node/catalog";
 pub const PROJECT_INDEXES: &[u8] = b"node/project indexes";
@@ -204,6 +206,10 @@ pub fn floors_key(shard: Shard) -> Vec<u8> {
 
 pub fn void_key(shard: Shard) -> Vec<u8> {
     [VOID, &shard.0.to_be_bytes()].concat()
+}
+
+pub fn floor_limit_key(partition: Partition) -> Vec<u8> {
+    [FLOOR_LIMIT, &partition.0.to_be_bytes()].concat()
 }
 
 pub fn stamp_key(partition: Partition) -> Vec<u8> {

@@ -67,6 +67,7 @@ pub fn append(parts: &Parts, partition: Partition, batch: Batch) {
                 Logged::Stop(group, stop)
             }
             Record::Forget(shard) => Logged::Forget(shard),
+            Record::FloorLimit(limit) => Logged::FloorLimit(partition, limit),
         });
     }
     records.push(Logged::Stamp(partition, batch.stamp));
@@ -128,6 +129,7 @@ impl Memory {
             Logged::Stop(group, Some(stop)) => drop(self.metadata.stopped.insert(*group, *stop)),
             Logged::Stop(group, None) => drop(self.metadata.stopped.remove(group)),
             Logged::Forget(shard) => self.forget(*shard),
+            Logged::FloorLimit(_, limit) => self.metadata.floor_limit = *limit,
             Logged::Stamp(_, stamp) => self.metadata.stamp = *stamp,
             Logged::NodeValue(key, value) => {
                 drop(self.metadata.node_values.insert(key.clone(), value.clone()))

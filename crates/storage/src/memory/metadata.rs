@@ -45,6 +45,7 @@ pub struct Damage {
 #[derive(Clone, Default)]
 pub struct Metadata {
     pub stamp: Stamp,
+    pub floor_limit: u64,
     pub replicas: BTreeMap<Shard, ReplicaRecord>,
     /// The votes of slots that have not been applied, in order. Nearly all are applied before a checkpoint sees them.
     pub votes: FxHashMap<GroupId, Vec<LoggedVote>>,
@@ -116,6 +117,9 @@ impl SavedMetadata {
             if let Some(rest) = key.strip_prefix(layout::STAMP) {
                 let partition = u16::from_be_bytes(layout::field(rest, 0)?) % format.partitions;
                 all[usize::from(partition)].stamp = postcard::from_bytes(value)?;
+            } else if let Some(rest) = key.strip_prefix(layout::FLOOR_LIMIT) {
+                let partition = u16::from_be_bytes(layout::field(rest, 0)?) % format.partitions;
+                all[usize::from(partition)].floor_limit = postcard::from_bytes(value)?;
             } else if let Some(rest) = key.strip_prefix(layout::REPLICA) {
                 let shard = Shard(u16::from_be_bytes(layout::field(rest, 0)?));
                 all[of_shard(shard)].replicas.insert(shard, postcard::from_bytes(value)?);
@@ -194,6 +198,9 @@ impl SavedMetadata {
             }
             let mut save = |key, value: &[u8]| save(key, xxh3_128(value), &|| value.to_vec());
             save(layout::stamp_key(partition), &layout::encode(&metadata.stamp));
+            if metadata.floor_limit > 0 {
+                save(layout::floor_limit_key(partition), &layout::encode(&metadata.floor_limit));
+            }
             metadata.replicas.iter().for_each(|(&id, it)| save(layout::replica_key(id), &layout::encode(it)));
             metadata
                 .replicas

@@ -95,6 +95,8 @@ pub enum Logged {
         Box<(ReplicaRecord, quorate_protocol::Void, quorate_protocol::Floors, quorate_protocol::Census)>,
         u64,
     ),
+    /// The time up to which a partition's floors may have risen without a record, from version 14.
+    FloorLimit(Partition, u64),
 }
 
 impl Logged {

@@ -177,3 +177,15 @@ fn the_garbage_in_blob_files_is_left_out_of_the_live_data_only_once() {
         sizes.live < 320 * 20_000
     });
 }
+
+#[test]
+fn the_limit_of_pushed_floors_outlasts_a_crash_and_a_checkpoint() {
+    let disk = Fixture::new();
+    assert_eq!(disk.saved.floor_limit, 0);
+    disk.write(1, vec![Record::FloorLimit(7)]);
+    let crashed = Fixture::open(folder_with(&read_files(disk.path())));
+    assert_eq!(crashed.saved.floor_limit, 7);
+    let disk = crashed.reopen();
+    disk.write(2, Vec::new());
+    assert_eq!(disk.reopen().saved.floor_limit, 7);
+}
