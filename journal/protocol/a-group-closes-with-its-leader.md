@@ -34,7 +34,18 @@ The majority still costs a round trip. A first trial had every replica save and 
 | A field in the pong | A pong does not wait for the disk, so it could pass a proposal |
 | **One message beside the pings, and one limit for a partition, only while the present is being closed** | Chosen |
 
-That is 20 small messages a second on each link, and four records a second. `mail` closes only past times, and so pays nothing. The first close after a quiet half minute takes its round trip.
+That is 20 small messages a second on each link, and four records a second. `mail` closes only past times, and so pays nothing. The first close after ten quiet seconds takes its round trip.
+We first pushed for 30 s, and a third of the random runs failed, since they demand that an idle cluster's disks come to rest within that time.
+
+These are medians of single runs from us-east, on a very busy machine, in milliseconds. The two changes were not timed apart, but a majority alone cannot take a lookup below its round trip of 65.
+
+| | Before | Now |
+|---|---|---|
+| A lookup of four groups right after a write | 99 | 2.5 |
+| A query without an ancestor right after a write | 169 | 73 |
+| A delivery's commit: all healthy; eu-east dark; eu-east 400 ms slower | 168; 141; 567 | 137; 139; 144 |
+| A lookup of two groups in those three cases | 100; 74; 500 | 4; 5; 5 |
+| A delivery's commit with regions 30 ms apart: healthy; one path 1.5 s slower | 108; 1,147 | 115; 109 |
 
 ## What was not built
 

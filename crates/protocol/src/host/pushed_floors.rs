@@ -13,10 +13,10 @@ use crate::rules::Rule;
 use crate::writer::AfterSync;
 use crate::{Instant, Lane, Message, NodeId, Record, Seq};
 
-/// A close of a time that is no older than this would have gained from pushed floors.
+/// A close of a time that is this near to the date would have gained from pushed floors.
 const RECENT: Duration = Duration::from_secs(1);
 /// They are wanted for this long after such a close.
-const WANTED_FOR: Duration = Duration::from_secs(30);
+const WANTED_FOR: Duration = Duration::from_secs(10);
 /// A peer that wants them says so with every ping, and they go on for this long after its last word.
 const ASKED_FOR: Duration = Duration::from_secs(1);
 
@@ -34,7 +34,7 @@ pub(super) struct Pushing {
 impl Host {
     /// Takes note that somebody waits for a close of that time.
     pub(super) fn note_close(&mut self, now: Instant, time: u64) {
-        if self.env.date().is_some_and(|date| Duration::from_micros(date.saturating_sub(time)) < RECENT) {
+        if self.env.date().is_some_and(|date| Duration::from_micros(date.abs_diff(time)) < RECENT) {
             self.pushing.wanted_until = now + WANTED_FOR;
         }
     }
