@@ -31,8 +31,11 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 
 ## The protocol
 
+- [A ceiling fences an absent leader](protocol/a-ceiling-fences-an-absent-leader.md). How one closed time for a shard replaced a takeover and an empty entry for each group that is read.
 - [A census closes a shard](protocol/a-census-closes-a-shard.md). How a campaign learns that a vote below a closed time was never chosen.
+- [A group closes with its leader](protocol/a-group-closes-with-its-leader.md). Why a commit that has read another group no longer waits for the slowest region, and how floors came to be pushed.
 - [A large group that is behind](protocol/a-large-group-that-is-behind.md). Promises that blocked links, and a bound on what a lagging replica holds.
+- [A late peer gets no lease](protocol/a-late-peer-gets-no-lease.md). Why the excuses that kept leases through an overload were replaced by one comparison with the majority.
 - [A penalty that never ended](protocol/a-penalty-that-never-ended.md). A healthy reader that never got its lease back.
 - [A reserve for times that are closed early](protocol/a-reserve-for-early-times.md)
 - [A stand-in keeps nothing](protocol/a-stand-in-keeps-nothing.md). A write counts for its client's region, whichever region serves it.
