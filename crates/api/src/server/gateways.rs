@@ -75,7 +75,7 @@ struct Conversation<'a> {
 
 /// Serves a connection whose preface has been read, until it ends or has to make room.
 pub async fn attend(accepted: Accepted, preface: Preface, tls: Option<TlsAcceptor>, services: Rc<Services>) {
-    let Accepted { socket, head_start, mut registration, .. } = accepted;
+    let Accepted { socket, mut registration, .. } = accepted;
     let Ok(socket) = TcpStream::from_std(socket) else { return };
     // Deadlines come as times of this node's clock, so it does not matter how long a request has waited.
     let dispatcher = Dispatcher::new(services, registration.connection.clone(), Arrivals::default());
@@ -87,7 +87,7 @@ pub async fn attend(accepted: Accepted, preface: Preface, tls: Option<TlsAccepto
     tokio::select! {
         biased;
         () = registration.closed() => {}
-        ended = turns::run(&dispatcher, head_start, (), conversation) => {
+        ended = turns::run(&dispatcher, (), conversation) => {
             tracing::debug!(?ended, "a gateway's connection has ended");
         }
     }
@@ -278,6 +278,7 @@ impl<'a> Conversation<'a> {
                 report: Report::default(),
                 source: None,
                 version: None,
+                refusal: None,
             }),
             Some(charge),
         );
@@ -464,6 +465,7 @@ impl<'a> Conversation<'a> {
             .fold(of_token, Condition::max);
         let is_confirmed =
             matches!(node.confirmed_stamp(std::time::Instant::now()).now_or_never(), Some(Ok(_)));
+        let load = worker.condition();
         let wants_calls = is_confirmed && !node.membership().has_given_notice();
         Pong {
             clock: uptime(),
@@ -471,10 +473,10 @@ impl<'a> Conversation<'a> {
             chart: node.map().version,
             active_workers: node.workers().active() as u16,
             condition: if wants_calls { condition } else { condition.max(Condition::Unwell) },
-            is_overloaded: worker.admission().is_overloaded(),
-            lag: worker.lag(),
-            are_links_full: worker.admission().are_links_full(),
-            has_backlog: worker.admission().do_retries_wait(),
+            is_overloaded: load.is_overloaded,
+            lag: load.lag,
+            are_links_full: load.are_links_full,
+            has_backlog: load.are_commits_late,
         }
     }
 
