@@ -77,7 +77,10 @@ pub async fn a_year_ahead() -> (Rig, FakeClock) {
     let (clock, nodes) = (FakeClock::new(), ["us-east-1", "us-central-1", "us-west-1"]);
     let rig = three_regions(|options| nodes.iter().for_each(|node| clock.give_to(node, options))).await;
     eventually("all shards have closed a time", async || {
-        rig.client(UsEast).query(None, all_of("A")).await.is_ok_and(|it| it.read_time.unwrap().seconds > 0)
+        rig.client(UsEast)
+            .query(None, all_of("A"))
+            .await
+            .is_ok_and(|it| it.read_time.is_some_and(|time| time.seconds > 0))
     })
     .await;
     restart(&rig, &clock, "+1y").await;
