@@ -2,6 +2,7 @@
 
 use super::Host;
 use crate::context::Env;
+use crate::group::Input;
 use crate::replica::Replica;
 use crate::{Footprint, GroupId, Instant, Lag, Shard};
 
@@ -12,12 +13,14 @@ impl Host {
     /// Once it is, this replica has heard of every slot that can give a version of at most `time`, other than by an intent.
     /// It is no barrier, since it says nothing of later versions.
     pub fn close(&mut self, now: Instant, shard: Shard, time: u64, began: Instant) -> Option<bool> {
+        self.note_close(now, time);
         self.pursue_close(now, shard, |replica, env| replica.close(env, time, began))
     }
 
-    /// The same for a read of one group with [`Freshness::Closed`](crate::Freshness::Closed). That can fence it, and so
-    /// needs no census.
+    /// The same for a read of one group with [`Freshness::Closed`](crate::Freshness::Closed). That waits for the group's
+    /// leader or fences it, and so needs only a majority here.
     pub fn close_to_fence(&mut self, now: Instant, shard: Shard, time: u64, began: Instant) -> Option<bool> {
+        self.note_close(now, time);
         self.pursue_close(now, shard, |replica, env| replica.close_to_fence(env, time, began))
     }
 
@@ -53,6 +56,33 @@ impl Host {
         Some(outcome)
     }
 
+    /// Takes the next step of [fencing](Replica::fence_absent) the shard's absent leaders, and returns whether an attempt has ended.
+    pub(super) fn advance_fence(&mut self, shard: Shard) -> bool {
+        let Some(replica) = self.replicas.get_mut(shard) else { return false };
+        let has_ended = replica.advance_absences(&mut self.env);
+        self.fencing.extend(replica.is_fencing().then_some(shard));
+        self.taking_census.extend(replica.is_taking_census().then_some(shard));
+        has_ended
+    }
+
+    pub(super) fn advance_fences(&mut self) {
+        for shard in std::mem::take(&mut self.fencing) {
+            if self.advance_fence(shard) {
+                self.wake_reads_in_doubt(shard);
+            }
+        }
+    }
+
+    /// Lets the reads look again that wait for word of a shard's proposals.
+    pub(super) fn wake_reads_in_doubt(&mut self, shard: Shard) {
+        let waiting = self.replicas.get_mut(shard).map(|replica| std::mem::take(&mut replica.in_doubt));
+        for group in waiting.into_iter().flatten() {
+            if self.groups.is_busy(group) {
+                self.enter(group, Input::Poll);
+            }
+        }
+    }
+
     pub(super) fn advance_censuses(&mut self) {
         let Host { env, replicas, groups, taking_census, .. } = self;
         let shards = env.settings.shards;
@@ -71,8 +101,8 @@ impl Host {
     }
 
     /// Whether [`Host::close`] lacks no more than a census for that time.
-    pub fn is_closed_to_fence(&self, shard: Shard, time: u64) -> bool {
-        self.replicas.get(shard).is_some_and(|replica| replica.closed_to_fence_until() >= time)
+    pub fn lacks_only_a_census(&self, shard: Shard, time: u64) -> bool {
+        self.replicas.get(shard).is_some_and(|replica| replica.closed_to_count_until() >= time)
     }
 
     /// The [closed time](Host::closed_until), if the group's copy on this disk has every entry below it, and otherwise 0.
