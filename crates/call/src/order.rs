@@ -109,6 +109,9 @@ pub struct Answer {
     /// The refusal that the `result` has put into words, if admission control gave it. Version 13 does not say.
     #[serde(deserialize_with = "crate::wire::unless_absent")]
     pub refusal: Option<Box<Error>>,
+    /// Where its time at the node went, unless it was a warm read. Version 13 does not say.
+    #[serde(deserialize_with = "crate::wire::unless_absent")]
+    pub spent: Option<quorate_trace::Spent>,
 }
 
 impl Answer {
@@ -123,6 +126,7 @@ impl Answer {
                 .filter(|it| matches!(it, Error::Overloaded { .. }))
                 .cloned()
                 .map(Box::new),
+            spent: None,
         }
     }
 

@@ -38,6 +38,8 @@ pub enum Feature {
     DirectCommitsAreGuarded,
     /// Pages and the blocks of a backup are compressed with zstd.
     ZstdPagesAndBackups,
+    /// Nodes ask each other who makes their load.
+    Top,
 }
 
 impl Feature {

@@ -16,7 +16,7 @@ use crate::writer::AfterSync;
 use crate::{Instant, Lane, Message, NodeId, Seq, ShardMessage};
 
 /// A time that is no further beyond the date needs no reserve. Sound clocks differ by this much.
-const FREE_LEAD: Duration = Duration::from_millis(500);
+pub(crate) const FREE_LEAD: Duration = Duration::from_millis(500);
 /// A link loses nothing while it is up, so a request is repeated only after this long, or when a peer has come or gone.
 const REPEAT_AFTER: Duration = Duration::from_secs(4);
 
@@ -50,8 +50,8 @@ impl Reserving {
 impl Replica {
     /// Does what is due to have `time` reserved, and returns whether the peers may be asked to close it.
     pub(super) fn reserve(&mut self, env: &mut Env, time: u64) -> bool {
-        let Some((date, told_at)) = env.date else { return true };
-        let free_until = date.saturating_add((env.now.since(told_at) + FREE_LEAD).as_micros() as u64);
+        let Some(date) = env.date() else { return true };
+        let free_until = date.saturating_add(FREE_LEAD.as_micros() as u64);
         if time <= free_until || Rule::EarlyTimesAreReserved.is_off() {
             return true;
         }
