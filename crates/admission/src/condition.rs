@@ -73,7 +73,7 @@ impl Condition {
             lag: Duration::ZERO,
             is_overloaded: controller.is_overloaded(),
             are_links_full: controller.are_links_full(),
-            are_commits_late: controller.is_late(Class::Commit),
+            are_commits_late: controller.late(Class::Commit).next().is_some(),
         }
     }
 }

@@ -9,6 +9,7 @@ use crate::budget::{Amount, Budget, HELD_PER_FREE};
 use crate::gate::{Decided, Gate};
 use crate::links::LinkWindow;
 use crate::load::{CROWDED, STRAINED};
+use crate::retries::Refusals;
 use crate::{Class, Decision, Grant, Limit, Load, Priority, Rejected, Request, Settings, TASK_BYTES};
 
 /// What an ordinary call is reckoned to take of a worker's time. Further work for a call counts as so many more calls.
@@ -35,6 +36,7 @@ pub struct Controller<W> {
     catch_up: Level,
     demand: Level,
     link_window: LinkWindow,
+    refusals: Refusals,
     ticked: Instant,
     expired: Instant,
     adjusted: Instant,
@@ -75,6 +77,7 @@ impl<W> Controller<W> {
             catch_up: window(512, 2048, settings.catch_up_window, STRAINED),
             demand: window(16, usize::MAX, settings.demand_window, CROWDED),
             link_window: LinkWindow::default(),
+            refusals: Refusals::new(now),
             ticked: now,
             expired: now,
             adjusted: now,
@@ -88,6 +91,18 @@ impl<W> Controller<W> {
     /// Decides whether some work may start. `waiter` is called if it has to wait.
     pub fn admit(&mut self, now: Instant, request: Request, waiter: impl FnOnce() -> W) -> Decision {
         self.gates[request.class as usize].admit(now, request, waiter, &mut self.decided)
+    }
+
+    /// Takes note that a call with this hash has failed in a way that may bring it back, if work is waiting.
+    pub fn note_refused(&mut self, now: Instant, hash: impl FnOnce() -> u64) {
+        if self.waiting(Class::Call) + self.waiting(Class::Commit) > 0 {
+            self.refusals.note(now, hash());
+        }
+    }
+
+    /// Whether a call with this hash is such a one's return. It must then pass [`Class::Commit`] as a [`Priority::Retry`] first.
+    pub fn is_retry(&mut self, hash: impl FnOnce() -> u64) -> bool {
+        self.refusals.take(hash)
     }
 
     /// Starts some work if it need not wait.
@@ -206,6 +221,7 @@ impl<W> Controller<W> {
     /// Starts and refuses what is due. While any request waits, it should be called every few milliseconds.
     pub fn tick(&mut self, now: Instant) {
         self.ticked = now;
+        self.refusals.age(now);
         self.gates.iter_mut().for_each(|gate| gate.tick(now, &mut self.decided));
         if now >= self.expired + LATE_AFTER / 5 {
             self.expired = now;
@@ -267,14 +283,16 @@ impl<W> Controller<W> {
 
     /// Whether calls or commits are late for want of this worker's time.
     pub fn is_overloaded(&self) -> bool {
-        self.is_late(Class::Call) || (self.link_window.is_for_cores() && self.is_late(Class::Commit))
+        // A connection's own flood delays only itself, and must not cost the other clients their leases (bug 2140).
+        let is_late =
+            |class| self.late(class).any(|priority| matches!(priority, Priority::Normal | Priority::Prepaid));
+        is_late(Class::Call) || (self.link_window.is_for_cores() && is_late(Class::Commit))
     }
 
-    /// Whether a request of that class has waited for long. A connection's own flood does not count, since it delays only
-    /// itself, and must not cost the other clients their leases (bug 2140).
-    pub fn is_late(&self, class: Class) -> bool {
-        let mut firsts = self.gate(class).queue.heads().map(|(first, _)| first);
-        firsts.any(|it| it.request.priority != Priority::Bulk && self.ticked >= it.since + LATE_AFTER)
+    /// The priority of each flow of that class whose first request has waited for long.
+    pub(crate) fn late(&self, class: Class) -> impl Iterator<Item = Priority> {
+        let firsts = self.gate(class).queue.heads().map(|(first, _)| first);
+        firsts.filter(|it| self.ticked >= it.since + LATE_AFTER).map(|it| it.request.priority)
     }
 
     /// How many requests of that class have been admitted and have not ended.

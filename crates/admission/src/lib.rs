@@ -44,6 +44,7 @@ mod memory;
 mod queue;
 mod rate;
 mod request;
+mod retries;
 
 pub use class::{Class, Rules, Scope, Settings, TASK_BYTES};
 pub use condition::{Condition, Span, Stamina};

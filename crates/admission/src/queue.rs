@@ -26,6 +26,9 @@ const PACE_KNOWN_AFTER: Duration = Duration::from_secs(1);
 /// The seconds for which a queue remembers its best pace, and the most by which refusals shorten a wait.
 const MEMORY: f64 = 4.0;
 
+/// So many times as many retries may wait as other requests, since they hold no places yet.
+const ROOM_FOR_RETRIES: usize = 4;
+
 /// A request that waits, and the caller's means of answering it.
 pub struct Waiter<W> {
     pub request: Request,
@@ -54,6 +57,12 @@ struct Flow<W> {
     began: Instant,
     /// The seconds by which its refusals have shortened the wait that it allows. They come back while it is empty.
     shortened_by: f64,
+}
+
+impl<W> Flow<W> {
+    fn is_of_retries(&self) -> bool {
+        self.key.1 == Priority::Retry
+    }
 }
 
 pub struct Queue<W> {
@@ -107,25 +116,28 @@ impl<W> Queue<W> {
         flow
     }
 
-    /// Whether a new request would have to queue behind an earlier one of its own flow.
+    /// Whether a new request would have to queue behind an earlier one of its own flow. A retry is behind all.
     pub fn has_ahead_of(&self, request: &Request) -> bool {
-        self.len() > 0 && self.find(request).is_some_and(|place| self.flows[place].amount.requests > 0)
+        let has_own = || self.find(request).is_some_and(|place| self.flows[place].amount.requests > 0);
+        self.len() > 0 && (request.priority == Priority::Retry || has_own())
     }
 
-    /// Whether a request that joined now would start before `until`. One that finishes earlier work is always worth its place.
+    /// Whether a request that joined now would start before `until`. One that finishes earlier work is always worth its place,
+    /// and a retry would only come back sooner.
     pub fn is_in_time(&self, now: Instant, request: &Request, until: Instant) -> bool {
         let Some(flow) = self.find(request).map(|place| &self.flows[place]) else { return true };
-        let ahead: usize = self.flows.iter().map(|it| it.amount.requests.min(flow.amount.requests)).sum();
+        let rivals = self.flows.iter().filter(|it| !it.is_of_retries());
+        let ahead: usize = rivals.map(|it| it.amount.requests.min(flow.amount.requests)).sum();
         let time = until.saturating_duration_since(now).as_secs_f64();
         let allowed = (time - flow.shortened_by).max(time.min(SHORT_WAIT.as_secs_f64()));
-        request.priority == Priority::Prepaid
+        !request.priority.is_new()
             || now < flow.began + PACE_KNOWN_AFTER
             || ahead as f64 <= allowed * self.pace
     }
 
     /// Takes note that a request has started, whether or not it has waited.
     pub fn note_start(&mut self, request: &Request) {
-        self.period.1 += usize::from(request.priority != Priority::Prepaid);
+        self.period.1 += usize::from(request.priority.is_new());
     }
 
     /// Takes note of a refusal. It counts as half a request ahead of the others, and so causes one more refusal at most.
@@ -152,8 +164,9 @@ impl<W> Queue<W> {
     /// Removes the first request of the flow that has used least, of those whose first request `may_go`.
     pub fn pop(&mut self, may_go: impl Fn(&Waiter<W>) -> bool) -> Option<Waiter<W>> {
         let ready = self.flows.iter().enumerate().filter(|(_, it)| it.waiters.front().is_some_and(&may_go));
-        let (place, _) = ready.min_by_key(|(_, flow)| flow.used)?;
-        self.served = self.flows.iter().filter(|it| !it.waiters.is_empty()).map(|it| it.used).min()?;
+        let (place, _) = ready.min_by_key(|(_, flow)| (flow.is_of_retries(), flow.used))?;
+        let waiting = self.flows.iter().filter(|it| !it.waiters.is_empty() && !it.is_of_retries());
+        self.served = waiting.map(|it| it.used).min().unwrap_or(self.served);
         let waiter = self.flows[place].waiters.pop_front()?;
         Some(self.removed(place, waiter))
     }
@@ -161,13 +174,26 @@ impl<W> Queue<W> {
     /// While the queue holds more than `max`, removes the newest request of the flow that holds most. A request that is alone
     /// always fits, and so does one that finishes earlier work.
     pub fn pop_excess(&mut self, max: Amount) -> Option<Waiter<W>> {
+        let retries: usize =
+            self.flows.iter().filter(|it| it.is_of_retries()).map(|it| it.amount.requests).sum();
         let part: fn(&Flow<W>) -> usize = match self.amount {
-            Amount { requests, .. } if requests > max.requests => |flow| flow.amount.requests,
-            Amount { requests: 2.., bytes } if bytes > max.bytes => |flow| flow.amount.bytes,
+            _ if retries / ROOM_FOR_RETRIES > max.requests => {
+                |it| it.amount.requests * usize::from(it.is_of_retries())
+            }
+            Amount { requests, .. } if requests - retries > max.requests => {
+                |it| it.amount.requests * usize::from(it.key.1.is_new())
+            }
+            Amount { requests: 2.., bytes } if bytes > max.bytes => {
+                |it| it.amount.bytes * usize::from(it.key.1.is_new())
+            }
             _ => return None,
         };
-        let others = self.flows.iter_mut().enumerate().filter(|(_, flow)| flow.key.1 != Priority::Prepaid);
-        let (place, flow) = others.max_by_key(|(_, flow)| part(flow))?;
+        let (place, flow) = self
+            .flows
+            .iter_mut()
+            .enumerate()
+            .filter(|(_, it)| part(it) > 0)
+            .max_by_key(|(_, it)| part(it))?;
         let waiter = flow.waiters.pop_back()?;
         Some(self.removed(place, waiter))
     }

@@ -37,6 +37,15 @@ pub enum Priority {
     Bulk,
     /// It finishes something that has waited already, such as a transaction. It is charged, but waits only for room.
     Prepaid,
+    /// It has been refused before. It starts only while nothing else waits, and waits for as long as it may.
+    Retry,
+}
+
+impl Priority {
+    /// Whether the request is the first that its work makes of this class.
+    pub(crate) fn is_new(self) -> bool {
+        matches!(self, Priority::Normal | Priority::Bulk)
+    }
 }
 
 impl Request {

@@ -87,7 +87,7 @@ fn a_project_whose_calls_take_more_work_gets_fewer_of_a_turn_but_owes_nothing_on
     assert_eq!([0, 64, 1_000_000, 0].map(&mut started_of_first), [64, 32, 0, 64]);
 }
 
-/// What has become of the commits that were first sent in one span of time.
+/// What has become of the commits in one span of time. Retries count only if they are done.
 #[derive(Debug, Default)]
 struct Tally {
     done: usize,
@@ -128,7 +128,9 @@ impl Worker {
             let new = ((time + 1) as f64 * load) as usize - (time as f64 * load) as usize;
             let mut answers = Vec::new();
             for first in self.returning.remove(&now).into_iter().flatten().chain(vec![now; new]) {
-                let commit = Request::new(Class::Commit, Tenant(1)).holding(3000).by(now + LIFE);
+                let priority = if first == now { Priority::Normal } else { Priority::Retry };
+                let commit =
+                    Request::new(Class::Commit, Tenant(1)).holding(3000).with(priority).by(now + LIFE);
                 match self.controller.admit(now, commit, || (first, now)) {
                     Decision::Admitted(grant) => answers.push(((first, now), Ok(grant))),
                     Decision::Rejected(why) => answers.push(((first, now), Err(why))),
@@ -150,15 +152,21 @@ impl Worker {
             }
             for ((first, sent), answer) in answers.into_iter().chain(self.controller.take_decided()) {
                 let Ok(grant) = answer else {
-                    *(if sent == now { &mut tally.refused_at_once } else { &mut tally.refused_late }) += 1;
+                    *(if sent == now { &mut tally.refused_at_once } else { &mut tally.refused_late }) +=
+                        usize::from(first == sent);
                     let back = now + (now - first).clamp(millis(50), millis(1000));
                     if self.retry && back < first + millis(10_000) {
                         self.returning.entry(back).or_default().push(first);
                     }
                     continue;
                 };
-                assert!(std::mem::replace(&mut self.last_started, sent) <= sent, "it has overtaken another");
-                tally.longest_wait = tally.longest_wait.max(now - sent);
+                if first == sent {
+                    assert!(
+                        std::mem::replace(&mut self.last_started, sent) <= sent,
+                        "it has overtaken another"
+                    );
+                    tally.longest_wait = tally.longest_wait.max(now - sent);
+                }
                 self.working.push_back(grant);
             }
         }
@@ -185,14 +193,12 @@ fn an_overload_that_lasts_is_refused_at_once_keeps_the_rate_and_leaves_no_backlo
         assert!(onset.done > 7200 && onset.longest_wait < LIFE * 3 / 4, "{load} {retry}: {onset:?}");
         assert!(later.done > 18_000 && later.refused_late == 0, "{load} {retry}: {later:?}");
         assert!(later.longest_wait < millis(500), "{load} {retry}: {later:?}");
-        // The load is normal only once the clients have stopped trying again.
-        while !worker.returning.is_empty() {
-            worker.run(1, 0.65);
-        }
-        worker.run(2, 0.65);
+        worker.run(5, 0.65);
         let after = worker.run(10, 0.65);
         assert!(after.refused_at_once == 0 && after.longest_wait < millis(20), "{load} {retry}: {after:?}");
+        assert!(!retry || after.done > 7000, "the retries get what is left: {after:?}");
         // It absorbs the next burst as it did the first.
+        worker.run(10, 0.65);
         assert_eq!(worker.run(6, 1.3).refused_at_once, 0, "{load} {retry}");
     }
 }
@@ -204,6 +210,21 @@ fn overloaded(now: Instant, waiting: usize) -> Controller<()> {
         _ = controller.admit(now, Request::new(Class::Call, Tenant(1)).costing(1).by(now + LIFE), || ());
     }
     controller
+}
+
+#[test]
+fn each_refusal_marks_one_retry_for_a_few_seconds_and_a_calm_worker_marks_none() {
+    let now = Instant::now();
+    let mut calm = overloaded(now, 0);
+    calm.note_refused(now, || 7);
+    assert!(!calm.is_retry(|| unreachable!()));
+
+    let mut controller = overloaded(now, 1);
+    [7, 7, 8].into_iter().for_each(|hash| controller.note_refused(now, || hash));
+    controller.tick(now + Duration::from_secs(3));
+    assert_eq!([7, 9, 7, 7].map(|hash| controller.is_retry(|| hash)), [true, false, true, false]);
+    controller.tick(now + Duration::from_secs(6));
+    assert!(!controller.is_retry(|| 8));
 }
 
 #[test]

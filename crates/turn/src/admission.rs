@@ -14,6 +14,7 @@ use quorate_protocol::Tenant;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::spawn_local;
 use tokio_util::task::AbortOnDropHandle;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 static REFUSALS: LazyLock<IntCounterVec> = LazyLock::new(|| {
     let help = "Requests that admission control has refused, by the class and the limit that refused them.";
@@ -166,6 +167,16 @@ impl Admission {
                 answer.expect("every waiter is answered").map_err(count_refusal)
             }
         }
+    }
+
+    /// Takes note that a call has failed in a way that may bring it back, if that may be because work is being shed.
+    pub fn note_refused(&self, tenant: Tenant, call: &[u8]) {
+        self.own.controller.lock().note_refused(Instant::now(), || xxh3_64_with_seed(call, tenant.0));
+    }
+
+    /// Whether a call with these bytes has just been refused, and has not come back since.
+    pub fn is_retry(&self, tenant: Tenant, call: &[u8]) -> bool {
+        self.own.controller.lock().is_retry(|| xxh3_64_with_seed(call, tenant.0))
     }
 
     /// A permit, if the work may start at once. Not getting one is no refusal.

@@ -46,7 +46,7 @@ use quorate_protocol::Tenant;
 use quorate_txn::Issuer;
 use quorate_worker::{PerWorker, Permit, in_own_task, uptime};
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tonic::Status;
+use tonic::{Code, Status};
 
 use crate::auth::{Access, Keeper, Pass};
 use crate::metrics::Stopwatch;
@@ -187,6 +187,7 @@ impl Datastore {
         deadline: Instant,
     ) -> Result<Message, Status> {
         let (watch, admission) = (Stopwatch::start(method.into()), self.router.worker().admission());
+        let mut may_return = None;
         let answer = async {
             let Envelope { project, ends_a_transaction } = Envelope::of(method, &bytes)?;
             // Nobody may use the turns of a project that is not theirs.
@@ -205,6 +206,15 @@ impl Datastore {
             let caller = caller.waiting_until(deadline);
             let end = if has_no_id { library.end_without_id(end) } else { end };
             let deadline = if method.reads() { deadline } else { end };
+            // A plain read is cheap, and its bytes do not tell its retry from another client's new read.
+            let leads_to_a_commit = !ends_a_transaction && (method.writes() || caller.errand().is_some());
+            if leads_to_a_commit && bytes.len() <= LARGE_CALL_BYTES {
+                may_return = Some((tenant, bytes.clone()));
+                if admission.is_retry(tenant, &bytes) {
+                    let retry = Request::new(Class::Commit, tenant).passing().with(Priority::Retry).by(end);
+                    Box::pin(admission.admit(retry)).await.map_err(|why| refusal(&self.router, why))?;
+                }
+            }
             let reserved = is_rollback.then(|| self.places_for_rollbacks.try_acquire().ok()).flatten();
             let (_reserved, permit) = match reserved {
                 Some(_) => (reserved, None),
@@ -230,7 +240,13 @@ impl Datastore {
                 () = self.node.end_of_drain() => Err(errors::stopped_in_doubt(library)),
             }
         };
-        watch.stop(answer.await)
+        let answer = answer.await;
+        if let Some((tenant, bytes)) = may_return
+            && answer.as_ref().is_err_and(|why| why.code() == Code::Unavailable)
+        {
+            admission.note_refused(tenant, &bytes);
+        }
+        watch.stop(answer)
     }
 
     /// What waits here is small, and is charged to its connection.
