@@ -58,11 +58,6 @@ impl Grade {
     pub fn is_failing(self) -> bool {
         self >= Grade::Quiet
     }
-
-    /// Whether all that is known against it is a silence, which may be the gateway's own fault.
-    pub fn is_late(self) -> bool {
-        matches!(self, Grade::Quiet | Grade::Silent)
-    }
 }
 
 /// What is known of a node at one moment.

@@ -13,6 +13,8 @@ use quorate_transport::uptime;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
+use super::window::Window;
+
 /// A link that has this much waiting to be sent takes no more calls.
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
 const NEVER: Instant = Instant(u64::MAX);
@@ -26,20 +28,11 @@ pub struct Link {
     pub heard: Cell<Instant>,
     /// When it was last given a call.
     pub used: Cell<Instant>,
-    /// What has passed since its last ping.
-    pub traffic: RefCell<Traffic>,
+    pub window: RefCell<Window>,
     /// The token that the node judges its requests by.
     pub token: RefCell<Option<String>>,
     must_close: Notify,
     is_closed: Cell<bool>,
-}
-
-#[derive(Default)]
-pub struct Traffic {
-    /// How many more bytes a link has brought than it has been given.
-    pub surplus: i64,
-    pub requests: u64,
-    pub replies: u64,
 }
 
 /// A request that its asker has not let go.
@@ -75,6 +68,7 @@ impl Link {
             () = self.must_close.notified() => Ok(()),
         };
         self.is_closed.set(true);
+        self.window.borrow_mut().dismiss();
         self.waiting.borrow().values().for_each(|it| it.asker.wake_by_ref());
         ended.map_or_else(|error| error.to_string(), |()| "it does not answer".into())
     }
@@ -84,16 +78,18 @@ impl Link {
         loop {
             inbox.expect_whole_frame();
             // Each answer ends a call, so reading all that have come cannot keep the thread for long.
-            let bytes = inbox.fill().await?;
-            self.traffic.borrow_mut().surplus += bytes as i64;
+            inbox.fill().await?;
             self.heard.set(uptime());
             while let Some((number, reply)) = inbox.pop_decoded()? {
-                self.traffic.borrow_mut().replies += 1;
+                if number <= self.last_number.get() {
+                    self.window.borrow_mut().note_reply(number);
+                }
                 if let Some(waiting) = self.waiting.borrow_mut().get_mut(&number) {
                     waiting.reply = Some(reply);
                     waiting.asker.wake_by_ref();
                 }
             }
+            self.window.borrow_mut().serve();
         }
     }
 
@@ -129,11 +125,10 @@ impl Link {
                 is_patient: false,
             };
             self.waiting.borrow_mut().insert(number, waiting);
-            let before = self.outbox.backlog();
             self.outbox.send(&(Head { number, project: project.into() }, request));
-            let traffic = &mut *self.traffic.borrow_mut();
-            traffic.surplus -= self.outbox.backlog().saturating_sub(before) as i64;
-            traffic.requests += 1;
+            if let Request::Call { order, .. } = request {
+                self.window.borrow_mut().note_call(number, order.size());
+            }
         }
         Asked { link: self.clone(), number }
     }

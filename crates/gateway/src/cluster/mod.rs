@@ -3,7 +3,7 @@
 //! `seeds` finds the nodes, whose `identity` must be that of one cluster.
 //! `upkeep` keeps a `link` to some of each one's workers, and pings them. That gives each `peer` a
 //! grade of `health`, and its `shares` of the groups. `search` takes a call to the best of its group's replicas,
-//! and to others if that one fails.
+//! and to others if that one fails. It sends only what each link's `window` allows.
 
 mod dial;
 mod health;
@@ -19,11 +19,13 @@ mod shown;
 mod tests;
 mod upkeep;
 mod watch;
+mod window;
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use quorate_call::wire::Chart;
 use quorate_protocol::{GroupId, Instant, NodeId, Partition, RegionId};
@@ -70,8 +72,8 @@ struct Known {
     shares: RefCell<FxHashMap<Holders, Shares>>,
     /// Whether a queue stands before all nodes of other regions.
     is_way_abroad_full: Cell<bool>,
-    /// Whether most nodes of most regions have just been late. The cause is then likely to be on the gateway's own side.
-    are_most_late: Cell<bool>,
+    /// For each region, the shortest round trip that any of its nodes has had.
+    distances: RefCell<Vec<Duration>>,
     /// The running time that was last heard, and when it was asked for.
     running_time: Cell<Option<(u64, Instant)>>,
     /// Why the seeds have not answered, until one has.

@@ -16,15 +16,6 @@ use super::link::{Asked, Link};
 /// A worker gets a link of its own once so many calls for it in one second have had to go through another. A large
 /// cluster has many gateways, and most of them seldom call any one node.
 const DETOURS_FOR_A_LINK: u32 = 8;
-/// A link is clogged once its ping has waited behind answers for this much longer than its path takes.
-const CLOGGED_AFTER: Duration = Duration::from_millis(250);
-/// What has been given to a link cannot be taken back. If its queue grew to a call's whole life, it would carry only calls that have
-/// expired, and their retries would keep it so.
-const MAX_QUEUE: Duration = quorate_route::WRITE_LIFE.checked_div(3).expect("it is not zero");
-/// A link with this [surplus](super::link::Traffic::surplus) has a queue of answers, and not of requests. A call still reaches its node at once.
-const SURPLUS_OF_ANSWERS: i64 = 256 << 10;
-/// Fewer replies do not show the pace of a link.
-const REPLIES_FOR_A_PACE: u64 = 16;
 
 /// A link for large requests is closed after this long without a sign of life. A node may leave a request unread for as long as
 /// that lives, and the ping behind it too.
@@ -65,8 +56,6 @@ pub struct State {
     /// Until then, it counts as holding calls back for full links or for a backlog. That says nothing of the other nodes of its
     /// region: of dozens, one is always short of processor time, and links that they share are found full by each.
     pub spares_until: Instant,
-    /// Until then, it counts as having been late with a pong.
-    pub late_until: Instant,
     /// When one of its links was last given a new token.
     pub token_renewed: Instant,
     /// Whether it has ever been connected and healthy.
@@ -92,19 +81,6 @@ pub struct Line {
 }
 
 impl Line {
-    /// For how long answers have kept coming ahead of the pong that is due.
-    fn queue(&self) -> Duration {
-        self.link.heard.get().since(self.pinged) * u32::from(self.awaits_pong)
-    }
-
-    /// How long the requests behind that ping will take, at the pace of those answers.
-    fn queue_behind_ping(&self) -> Duration {
-        match &*self.link.traffic.borrow() {
-            traffic if traffic.replies < REPLIES_FOR_A_PACE => Duration::ZERO,
-            traffic => self.queue().mul_f64(traffic.requests as f64 / traffic.replies as f64),
-        }
-    }
-
     /// Closes a link for large requests that has stayed silent since it was given one. Its pings wait behind those requests, and
     /// so say nothing of the node's health. A silence counts only from when the gateway has been `attentive`.
     pub fn probe_bulk(&mut self, now: Instant, attentive: Instant) {
@@ -227,23 +203,6 @@ impl State {
         if let Some(line) = self.lines.iter_mut().find(|line| Rc::ptr_eq(&line.link, link)) {
             line.wait.add(now, self.health.measure(now.since(line.pinged), pong));
         }
-    }
-
-    /// Whether a ping is stuck behind answers that keep coming. Its pong would tell of that queue only seconds later.
-    pub fn is_clogged(&self) -> bool {
-        let limit = self.health.path().map_or(Duration::MAX, |path| path + CLOGGED_AFTER);
-        self.lines.iter().any(|line| line.queue() > limit)
-    }
-
-    /// Whether this link has so long a queue of requests that it must be given no more calls.
-    pub fn is_full(&self, link: &Rc<Link>) -> bool {
-        // The last pings have waited in the same queue, so only the shortest tells what the path takes.
-        let late = self.health.way().map_or(Duration::MAX, |(shortest, _)| shortest + CLOGGED_AFTER);
-        let is_full = |line: &Line| {
-            line.queue() > MAX_QUEUE || (line.queue() > late && line.queue_behind_ping() > MAX_QUEUE)
-        };
-        link.traffic.borrow().surplus < SURPLUS_OF_ANSWERS
-            && self.lines.iter().any(|line| Rc::ptr_eq(&line.link, link) && is_full(line))
     }
 
     /// How long calls wait at its slowest worker.

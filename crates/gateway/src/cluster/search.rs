@@ -2,7 +2,7 @@
 //!
 //! A call goes to the best replica of its group. It *fails over* to the next if its node is failing or its link breaks. As
 //! far as the budget allows, it is also *hedged* if it takes unusually long, and tried elsewhere after a refusal.
-//! While most nodes are late, a failover from a late one needs that budget too.
+//! Each copy needs credit on its link. The first waits for that, and a further one is sent only when there is some.
 //!
 //! Every copy that has left is accounted for: the caller hears that nothing was done only if each node has said so.
 
@@ -28,13 +28,14 @@ use super::dial::bad_token;
 use super::health::Grade;
 use super::link::{Asked, Link};
 use super::peer::Peer;
+use super::upkeep::PING_BUSY_EVERY;
 use crate::calls::{Answered, Limit, Nodes};
 use crate::metrics::count_further_copy;
 
 /// A call that has nowhere to go looks again after this long, if nothing changes sooner.
 pub(super) const PAUSE: Duration = Duration::from_millis(50);
-/// A call waits so long for a full link, which seems so for a moment after a pause too. Calls that waited longer would fill it again at once.
-const MAX_HOLD: Duration = Duration::from_millis(250);
+/// A call waits for credit until it has only one in so many parts of its time left. It is then refused, and is not in doubt.
+const PARTS_OF_ITS_TIME: u32 = 6;
 const LINK_IS_FULL: &str = "the gateway is given more than its connection to a node carries: spread the clients over more machines, or add nodes";
 /// A transaction begins at a running time that is no older than this.
 const MAX_TIME_AGE: Duration = Duration::from_secs(5);
@@ -52,8 +53,8 @@ struct Copies<'a> {
     running: SmallVec<[Running; 2]>,
     /// A copy that has ended may have had an effect.
     is_in_doubt: bool,
-    /// When a copy was first held back because its link was full.
-    held_since: Option<Instant>,
+    /// The link that had no credit for the last copy.
+    full_link: Option<Rc<Link>>,
 }
 
 impl<'a> Copies<'a> {
@@ -69,7 +70,7 @@ impl<'a> Copies<'a> {
             expires,
             running: SmallVec::new(),
             is_in_doubt: false,
-            held_since: None,
+            full_link: None,
         }
     }
 
@@ -78,8 +79,9 @@ impl<'a> Copies<'a> {
         let is_large = self.order.size() > wire::LARGE;
         let Some(link) = self.cluster.link_to(peer, self.group, is_large, now) else { return false };
         // A transaction that has a home would be aborted, and its work so far wasted.
-        if self.order.step.ticket().is_none() && peer.state.borrow().is_full(&link) {
-            self.held_since.get_or_insert(now);
+        if !is_large && self.order.step.ticket().is_none() && !link.window.borrow().is_open() {
+            self.cluster.ping_unless_within(peer, &link, Duration::ZERO, now);
+            self.full_link = Some(link);
             return false;
         }
         let project = is_large.then(|| project_of(self.order.method, &self.order.request)).flatten();
@@ -189,19 +191,24 @@ impl Nodes for Rc<Cluster> {
                         return Ok(copies.conclude(node, answer));
                     }
                 }
-                let is_free = !(best_running.is_some_and(Grade::is_late) && self.known.are_most_late.get());
-                match next.filter(|next| (is_free || hedging.spend()) && copies.send(next, now)) {
+                copies.full_link = None;
+                match next.filter(|next| copies.send(next, now)) {
                     Some(next) => {
                         asked.push(next.id);
                         cause.replace("failover").inspect(|cause| count_further_copy(cause));
                     }
                     None if best_running.is_none()
-                        && copies.held_since.is_some_and(|it| now.since(it) >= MAX_HOLD) =>
+                        && let Some(link) = copies.full_link.take() =>
                     {
-                        return Err(Error::Unavailable {
-                            why: LINK_IS_FULL.into(),
-                            sent: copies.has_strays(),
-                        });
+                        let time = WRITE_LIFE.min(copies.expires.since(began));
+                        let (last, turn) =
+                            (began + (time - time / PARTS_OF_ITS_TIME), link.window.borrow_mut().wait());
+                        if now >= last || Box::pin(timeout(last.since(now), turn)).await.is_err() {
+                            let why = self.readiness().err().unwrap_or_else(|| LINK_IS_FULL.into());
+                            return Err(Error::Unavailable { why, sent: copies.has_strays() });
+                        }
+                        now = uptime();
+                        continue;
                     }
                     None => look = look.min(PAUSE),
                 }
@@ -382,7 +389,8 @@ impl Cluster {
         missing.into_iter().for_each(|lane| self.dial(peer, lane, now));
         link.filter(|link| link.has_room()).inspect(|link| {
             link.used.set(now);
-            self.ping_beside_a_call(peer, link, now);
+            // In a large cluster, pings that did not share the calls' packets would add half as many.
+            self.ping_unless_within(peer, link, PING_BUSY_EVERY, now);
         })
     }
 

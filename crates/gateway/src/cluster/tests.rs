@@ -199,72 +199,6 @@ fn a_call_is_not_copied_to_a_node_that_is_late_too() {
     assert!(!other.may_stand_in_for(Grade::Silent), "the copy joins the same queue");
 }
 
-/// Bug 2700.
-#[tokio::test]
-async fn calls_are_copied_only_within_the_budget_while_most_nodes_are_late_by_turns() {
-    const CALLS: usize = 3000;
-    let test = async |cluster: &Rc<Cluster>| {
-        let other = cluster.peer(node(1)).unwrap();
-        other.state.borrow_mut().late_until = quorate_protocol::Instant(u64::MAX);
-        let answered = Rc::new(Cell::new(0));
-        for _ in 0..CALLS {
-            let (cluster, answered) = (cluster.clone(), answered.clone());
-            spawn_local(async move {
-                ask(&cluster, false).await;
-                answered.set(answered.get() + 1);
-            });
-        }
-        until(|| answered.get() > 200).await;
-        tokio::time::sleep(Duration::from_millis(500)).await;
-        assert!(answered.get() < CALLS / 2, "{} calls were copied", answered.get());
-    };
-    LocalSet::new().run_until(among([Habit::Freezes, Habit::Commits], test)).await;
-}
-
-/// Bug 2700.
-#[tokio::test]
-async fn a_call_is_refused_unsent_if_its_link_has_seconds_of_queue() {
-    let test = async |cluster: &Rc<Cluster>| {
-        let order = Order::plain(Method::Commit, Library::None, Default::default());
-        for _ in 0..40 {
-            let limit = Limit::Read(Instant::now() + Duration::from_millis(500));
-            if let Err(Error::Unavailable { why, sent: false }) =
-                cluster.to_group(Some(GroupId([1; 16])), &order, false, limit).await
-                && why.contains("more than its connection")
-            {
-                return true;
-            }
-        }
-        false
-    };
-    assert!(LocalSet::new().run_until(among([Habit::Clogs; 2], test)).await);
-}
-
-/// Bug 2700.
-#[test]
-fn a_link_is_full_once_its_pace_shows_that_it_has_been_given_seconds_of_requests() {
-    let is_full = |(late_by, requests, replies)| {
-        let (mut state, link, now) =
-            (peer::State::default(), Rc::<link::Link>::default(), quorate_transport::uptime());
-        let welcome = Welcome {
-            cluster: 1,
-            node: node(0),
-            process: 1,
-            workers: 1,
-            pong: Pong::default(),
-            identity: None,
-        };
-        state.add(peer::Lane::Worker(0), link.clone(), &welcome, now, now);
-        state.health.measure(Duration::ZERO, &welcome.pong);
-        state.lines[0].awaits_pong = true;
-        link.heard.set(now + Duration::from_millis(late_by));
-        link.traffic.replace(link::Traffic { surplus: 0, requests, replies });
-        state.is_full(&link)
-    };
-    assert_eq!([(300, 300, 30), (600, 180, 60)].map(is_full), [true; 2]);
-    assert_eq!([(600, 70, 60), (100, 3000, 30), (600, 300, 2)].map(is_full), [false; 3]);
-}
-
 /// Bug 4882.
 #[tokio::test]
 async fn a_call_is_sent_although_large_answers_hold_up_the_pong() {
@@ -281,9 +215,9 @@ async fn a_call_is_sent_although_large_answers_hold_up_the_pong() {
     LocalSet::new().run_until(among([Habit::Floods; 2], test)).await;
 }
 
+/// Bug 2700.
 #[tokio::test]
-#[should_panic(expected = "known issue 2700:")]
-async fn known_issue_2700_a_link_is_not_given_far_more_than_it_can_carry() {
+async fn a_link_is_not_given_far_more_than_it_can_carry() {
     let test = async |cluster: &Rc<Cluster>| {
         let order = Order::plain(Method::Commit, Library::None, Default::default());
         let call = async |_| {
@@ -296,7 +230,7 @@ async fn known_issue_2700_a_link_is_not_given_far_more_than_it_can_carry() {
         futures_util::future::join_all((0..1000).map(call)).await.into_iter().filter(|&it| it).count()
     };
     let in_doubt = LocalSet::new().run_until(among([Habit::Clogs; 2], test)).await;
-    assert!(in_doubt < 500, "known issue 2700: {in_doubt} calls have joined the queue");
+    assert!(in_doubt < 500, "{in_doubt} calls have joined the queue");
 }
 
 /// Bug 2551.

@@ -4,10 +4,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use quorate_call::wire::{Condition, Pong, Reply, Request};
-use quorate_protocol::{Instant, NodeId, Partition, RegionId};
+use quorate_protocol::{Instant, MAX_REGIONS, NodeId, Partition, RegionId};
 use quorate_transport::uptime;
 use quorate_turn::chores;
-use tokio::task::spawn_local;
+use tokio::task::{spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
 use tonic::Status;
 
@@ -17,13 +17,13 @@ use super::health::{Grade, Signs};
 use super::identity::ClusterId;
 use super::link::Link;
 use super::peer::{Lane, Line, Peer};
-use super::shares::Standing;
+use super::shares::{HARMLESS_WAIT, Standing};
 
 const TICK: Duration = Duration::from_millis(20);
 /// A tick that takes this long shows that the gateway itself was held up.
 const HELD_UP: Duration = Duration::from_millis(70);
 /// A link that has calls is pinged this often, and so is a node that is not healthy.
-const PING_BUSY_EVERY: Duration = Duration::from_millis(40);
+pub(super) const PING_BUSY_EVERY: Duration = Duration::from_millis(40);
 /// Every node is pinged this often. Reads need the readings of its clock.
 const PING_EVERY: Duration = Duration::from_millis(300);
 /// A silent link is closed after this long, since TCP might take much longer to notice that its path is back.
@@ -34,8 +34,6 @@ const MAX_IDLE: Duration = Duration::from_secs(60);
 const WATCHED_ABROAD: usize = 3;
 /// A node's word that it has full links or a backlog holds for this long.
 const SPARES_FOR: Duration = Duration::from_secs(1);
-/// Behind one full queue, nodes are late by turns. So each counts as late for this long.
-const LATE_FOR: Duration = Duration::from_secs(1);
 const FIRST_REDIAL: Duration = Duration::from_millis(50);
 pub(super) const LAST_REDIAL: Duration = Duration::from_millis(500);
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
@@ -97,6 +95,7 @@ impl Cluster {
     fn tick(self: &Rc<Self>, now: Instant, elapsed: Duration) {
         let peers = Vec::from_iter(self.known.peers.borrow().values().cloned());
         self.measure_regions(&peers);
+        tend_windows(&peers, now, elapsed);
         for peer in &peers {
             self.ping_if_due(peer, now);
             peer.state.borrow().lines.iter().for_each(|line| line.link.rouse(now + 2 * TICK));
@@ -106,12 +105,6 @@ impl Cluster {
             self.grade(peer, now, elapsed);
         }
         self.adjust_shares(now, elapsed);
-        let is_late = |&&region: &&RegionId| {
-            let nodes = || peers.iter().filter(|it| it.id.region == region);
-            2 * nodes().filter(|it| now < it.state.borrow().late_until).count() > nodes().count()
-        };
-        let regions = self.known.nearest_first.borrow();
-        self.known.are_most_late.set(2 * regions.iter().filter(is_late).count() > regions.len());
     }
 
     fn adjust_shares(&self, now: Instant, elapsed: Duration) {
@@ -140,29 +133,27 @@ impl Cluster {
     fn measure_regions(&self, peers: &[Rc<Peer>]) {
         let regions = self.chart().map_or(0, |chart| chart.regions.len());
         let (mut distances, mut paths) = (vec![Duration::MAX; regions], vec![None; regions]);
-        let mut are_all_full = None;
+        let (mut are_all_full, mut is_any_narrow) = (None, false);
         for peer in peers {
             let (health, region) = (&peer.state.borrow().health, peer.id.region);
             let Some(((shortest, is_full), path)) = health.way().zip(health.path()) else { continue };
             distances[region.index()] = shortest.min(distances[region.index()]);
             paths[region.index()] = paths[region.index()].into_iter().chain([(path, region)]).min();
-            if self.known.home.get() != Some(region) && !peer.grade.get().is_failing() {
+            let is_abroad = self.known.home.get() != Some(region);
+            if is_abroad && !peer.grade.get().is_failing() {
                 *are_all_full.get_or_insert(true) &= is_full;
             }
+            // A network that queues each connection apart delays only the busiest.
+            let is_narrow = |Line { link, .. }: &Line| link.window.borrow().is_narrow(link.heard.get());
+            is_any_narrow |= is_abroad && peer.state.borrow().lines.iter().any(is_narrow);
         }
-        // A network that queues each connection apart delays only the busiest.
-        let is_clogged = |peer: &Rc<Peer>| {
-            self.known.home.get() != Some(peer.id.region) && peer.state.borrow().is_clogged()
-        };
         let of = |place| {
             let region = self.known.nearest_first.borrow().get::<usize>(place).copied();
             peers.iter().filter(move |it| Some(it.id.region) == region).map(|it| it.state.borrow())
         };
         let wait_at_nearest = of(1).map(|it| it.wait()).max().unwrap_or_default();
         let is_relief_due = of(0).any(|it| it.health.relieves(uptime(), wait_at_nearest));
-        self.known
-            .is_way_abroad_full
-            .set(are_all_full == Some(true) || peers.iter().any(is_clogged) || is_relief_due);
+        self.known.is_way_abroad_full.set(are_all_full == Some(true) || is_any_narrow || is_relief_due);
         let to_home = self.known.home.get().and_then(|home| paths[home.index()]);
         let mut paths = Vec::from_iter(paths.into_iter().flatten());
         paths.sort_unstable();
@@ -176,6 +167,25 @@ impl Cluster {
         let mut order = Vec::from_iter((0..regions).map(RegionId::new));
         order.sort_by_key(|&region| (self.known.home.get() != Some(region), distances[region.index()]));
         self.known.nearest_first.replace(order);
+        self.known.distances.replace(distances);
+    }
+
+    /// The most of a link's `round_trip` that may be put down to its path. Links that share a narrow way would each take the
+    /// others' queue for a longer path, and add to it. So none allows for more of a detour than all that are queueing have found.
+    fn longest_path(&self, region: RegionId, link: &Rc<Link>, round_trip: Duration) -> Duration {
+        let distances = self.known.distances.borrow();
+        let distance = |region: RegionId| distances.get(region.index()).copied().unwrap_or(Duration::MAX);
+        let mut detour = round_trip.saturating_sub(distance(region));
+        if detour > HARMLESS_WAIT {
+            for peer in self.known.peers.borrow().values() {
+                let lines = &peer.state.borrow().lines;
+                let others = lines.iter().filter(|it| !Rc::ptr_eq(&it.link, link));
+                let paths = others.filter_map(|it| it.link.window.borrow().path_if_queueing());
+                detour =
+                    paths.map(|it| it.saturating_sub(distance(peer.id.region))).fold(detour, Duration::min);
+            }
+        }
+        distance(region) + detour
     }
 
     fn grade(&self, peer: &Peer, now: Instant, elapsed: Duration) {
@@ -192,9 +202,6 @@ impl Cluster {
         // A node that has never answered has not relapsed. It may just be starting, together with the gateway.
         let elapsed = if state.has_served { elapsed } else { Duration::ZERO };
         let grade = state.health.judge(now, elapsed, signs);
-        if grade.is_late() {
-            state.late_until = now + LATE_FOR;
-        }
         state.has_served |= grade == Grade::Healthy && !state.lines.is_empty();
         let before = peer.grade.replace(grade);
         if before != grade {
@@ -207,11 +214,14 @@ impl Cluster {
             if state.has_served && before.max(grade) >= Grade::CutOff {
                 tracing::info!(node = peer.name, ?grade, "a node's health has changed");
             }
+            if grade > before {
+                state.lines.iter().for_each(|line| line.link.window.borrow_mut().dismiss());
+            }
             self.known.changed.notify_waiters();
         }
     }
 
-    /// Sends the pings that cannot go [with a call](Cluster::ping_beside_a_call).
+    /// Sends the pings that cannot go [with a call](Cluster::link_to).
     fn ping_if_due(self: &Rc<Self>, peer: &Rc<Peer>, now: Instant) {
         let lines = &mut peer.state.borrow_mut().lines;
         let pinged = || lines.iter().filter(|line| line.lane != Lane::Bulk).map(|line| line.pinged);
@@ -232,11 +242,15 @@ impl Cluster {
         }
     }
 
-    /// Pings a link that is being given a call, if that is due. In a large cluster each call has a packet of its own, and pings
-    /// that did not share those would add half as many.
-    pub(super) fn ping_beside_a_call(self: &Rc<Self>, peer: &Rc<Peer>, link: &Rc<Link>, now: Instant) {
-        let is_due =
-            |line: &&mut Line| Rc::ptr_eq(&line.link, link) && now.since(line.pinged) >= PING_BUSY_EVERY;
+    /// Pings a link, unless it has been pinged within that time.
+    pub(super) fn ping_unless_within(
+        self: &Rc<Self>,
+        peer: &Rc<Peer>,
+        link: &Rc<Link>,
+        span: Duration,
+        now: Instant,
+    ) {
+        let is_due = |line: &&mut Line| Rc::ptr_eq(&line.link, link) && now.since(line.pinged) >= span;
         if let Some(line) = peer.state.borrow_mut().lines.iter_mut().find(is_due) {
             self.ping(peer, line, now);
         }
@@ -247,7 +261,7 @@ impl Cluster {
             return;
         }
         (line.pinged, line.awaits_pong) = (now, true);
-        line.link.traffic.take();
+        line.link.window.borrow_mut().note_ping(now);
         let (cluster, peer, link) = (self.clone(), peer.clone(), line.link.clone());
         let asking = link.ask("", &Request::Ping);
         spawn_local(async move {
@@ -257,6 +271,12 @@ impl Cluster {
             }
             peer.state.borrow_mut().hear(&link, &pong, uptime());
             cluster.learn(&peer, &link, &pong, now);
+            link.window.borrow_mut().serve();
+            // Commits are answered late, so only pongs may give credit for them. The next ping goes behind those that have just got some.
+            if link.window.borrow().holds_calls() {
+                yield_now().await;
+                cluster.ping_unless_within(&peer, &link, Duration::ZERO, uptime());
+            }
         });
     }
 
@@ -266,9 +286,12 @@ impl Cluster {
         let is_sparing = pong.are_links_full || pong.has_backlog;
         peer.state.borrow_mut().health.note_load(pong.is_overloaded || is_sparing);
         // A gateway that was held up meanwhile has not measured the node.
-        if asked >= known.attentive_since.get() && now.since(known.ticked.get()) < HELD_UP {
+        let is_measured = asked >= known.attentive_since.get() && now.since(known.ticked.get()) < HELD_UP;
+        if is_measured {
             peer.state.borrow_mut().measure(link, pong, now);
         }
+        let longest_path = self.longest_path(peer.id.region, link, now.since(asked));
+        link.window.borrow_mut().note_pong(now, is_measured.then(|| now.since(asked)), longest_path);
         if is_sparing {
             peer.state.borrow_mut().spares_until = now + SPARES_FOR;
         }
@@ -406,4 +429,27 @@ impl Cluster {
             }
         }
     }
+}
+
+/// Tells the windows of silences, and passes on the credit of calls that were woken and have gone elsewhere.
+fn tend_windows(peers: &[Rc<Peer>], now: Instant, elapsed: Duration) {
+    let for_each_link = |act: &mut dyn FnMut(usize, &Link)| {
+        for peer in peers {
+            peer.state.borrow().lines.iter().for_each(|line| act(peer.id.region.index(), &line.link));
+        }
+    };
+    let [mut heard, mut unhindered] = [[Instant(0); MAX_REGIONS]; 2];
+    for_each_link(&mut |region, link| {
+        heard[region] = heard[region].max(link.heard.get());
+        unhindered[region] = unhindered[region].max(link.window.borrow().unhindered);
+    });
+    let is_silent = |since| now.since(since) >= 2 * TICK;
+    for_each_link(&mut |region, link| {
+        let (window, own) = (&mut *link.window.borrow_mut(), link.heard.get());
+        // Links that share a narrow way are silent by turns, but never all at once, and none of their pings is quick.
+        if is_silent(heard[region]) || (is_silent(own) && unhindered[region] > own) {
+            window.note_silence(elapsed);
+        }
+        window.serve();
+    });
 }

@@ -55,6 +55,8 @@ pub struct Summary {
     pub done_per_second: f64,
     pub done_abroad: usize,
     pub failed: usize,
+    /// Those among them that have been sent.
+    pub in_doubt: usize,
     /// The median and the 99th percentile of the reads that were done, in milliseconds.
     pub reads: [u128; 2],
 }
@@ -104,6 +106,7 @@ impl Record {
             done_per_second: done as f64 / since.elapsed().as_secs_f64(),
             done_abroad: count(|told| matches!(told, Told::Done { is_abroad: true, .. })),
             failed: ended.len() - done,
+            in_doubt: count(|told| told == Told::InDoubt),
             reads: [50, 99].map(|it| reads.get(reads.len() * it / 100).copied().unwrap_or(u128::MAX)),
         }
     }

@@ -2,7 +2,7 @@
 
 use rand::random_range;
 
-use super::load::{Clients, Summary};
+use super::load::Clients;
 use super::*;
 
 /// A few nodes in each region, and one gateway.
@@ -82,30 +82,113 @@ fn seventy_five_gateways_lose_no_call_when_one_region_of_a_hundred_and_eighty_no
     });
 }
 
-/// The first gateway's access to the network carries only this part of its load for 20 s. Returns the share of what that allows
-/// that was done, the calls during that time, and those from ten seconds after it.
-fn narrow(shape: Shape, rate: f64, part: f64) -> (f64, Summary, Summary) {
+/// The first gateway's access to the network carries only this part of its load for a while. All that it allows must be done,
+/// and quickly. No commit may end in doubt, and soon afterwards all must be as before.
+fn check_narrow_link(shape: Shape, rate: f64, part: f64, seconds: u64, median: u128) {
     Rig::run(0, shape, async |rig| {
         let _clients = rig.offer(0, rate);
         rig.watch(0..1, 2).await;
         let (access, need) = (&rig.gateways[0].access, rig.need().await);
         access.narrow(Some(need.map(|it| it * part)));
-        let narrow = rig.watch(0..1, 20).await;
+        let narrow = rig.watch(0..1, seconds).await;
         access.narrow(Some(need.map(|it| it / 0.65)));
         rig.watch(0..1, 10).await;
-        (narrow.done_per_second / (rate * part), narrow, rig.watch(0..1, 3).await)
+        let after = rig.watch(0..1, 2).await;
+        assert!(narrow.done_per_second > 0.85 * rate * part && narrow.reads[0] <= median, "{narrow:?}");
+        assert_eq!(narrow.in_doubt, 0);
+        assert!(after.failed == 0 && after.reads[1] <= 200, "{after:?}");
     })
 }
 
+/// Bug 6104.
 #[test]
-#[should_panic(expected = "known issue 6104:")]
-fn known_issue_6104_a_narrow_link_is_used_well_and_its_calls_stay_quick() {
-    for (shape, rate, part) in [(Shape::SMALL, 2000.0, 0.77), (MEDIUM, 3000.0, 0.3)] {
-        let (used, narrow, after) = narrow(shape, rate, part);
-        assert!(
-            used > 0.85 && narrow.reads[0] <= 200,
-            "known issue 6104: {used:.2} of it was used: {narrow:?}"
-        );
-        assert!(after.failed == 0 && after.reads[1] <= 200, "{after:?}");
+fn a_narrow_link_is_used_well_and_its_calls_stay_quick() {
+    check_narrow_link(Shape::SMALL, 2000.0, 0.77, 20, 200);
+}
+
+/// Bug 2700. All nodes are late by turns, and copies of their calls would only add to the queue.
+#[test]
+fn so_is_one_that_the_links_to_many_nodes_share() {
+    check_narrow_link(Shape { gateways_per_region: 1, ..Shape::PEAK }, 10_000.0, 0.77, 10, 200);
+}
+
+#[test]
+fn so_is_one_that_carries_only_a_fifth_of_the_load() {
+    check_narrow_link(MEDIUM, 3000.0, 0.2, 6, 1000);
+}
+
+#[test]
+fn a_path_that_suddenly_becomes_longer_is_not_taken_for_a_narrow_one() {
+    for (shape, rate, millis, is_home_dead) in [
+        (Shape::SMALL, 7000.0, 500, false),
+        (Shape::SMALL, 7000.0, 110, true),
+        (MEDIUM, 7000.0, 500, true),
+        (MEDIUM, 300.0, 1000, false),
+    ] {
+        Rig::run(0, shape, async |rig| {
+            let _clients = rig.offer(0, rate);
+            rig.nodes.iter().filter(|it| is_home_dead && it.id.region.index() == 0).for_each(|it| it.kill());
+            let before = rig.watch(0..1, 3).await;
+            rig.gateways[0].access.lengthen(millis);
+            let (first, later) = (rig.watch(0..1, 6).await, rig.watch(0..1, 2).await);
+            assert_eq!([before.failed, first.failed, later.failed], [0; 3]);
+            assert!(later.reads[1] <= u128::from(millis) + 150, "{later:?}");
+        });
     }
+}
+
+/// Its region never falls silent, and no other region can stand in.
+#[test]
+fn nor_is_the_path_to_one_node_of_several() {
+    for millis in [90, 200, 500, 1000] {
+        Rig::run(0, MEDIUM, async |rig| {
+            let _clients = rig.offer(0, 7000.0);
+            rig.nodes[3..].iter().for_each(|node| node.kill());
+            rig.watch(0..1, 1).await;
+            rig.nodes[0].access.lengthen(millis);
+            let (first, later) = (rig.watch(0..1, 6).await, rig.watch(0..1, 2).await);
+            assert_eq!([first.failed, later.failed], [0; 2]);
+            assert!(later.reads[1] <= u128::from(millis) + 150, "{later:?}");
+        });
+    }
+}
+
+/// No silence shows that, so the window must close before it can tell.
+#[test]
+fn nor_is_one_that_becomes_longer_by_degrees() {
+    Rig::run(0, MEDIUM, async |rig| {
+        let _clients = rig.offer(0, 7000.0);
+        let lengthening = async {
+            for millis in (0..=300).step_by(2) {
+                rig.gateways[0].access.lengthen(millis);
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        let (first, later) =
+            (tokio::join!(biased; rig.watch(0..1, 8), lengthening).0, rig.watch(0..1, 2).await);
+        assert_eq!([first.failed, later.failed], [0; 2]);
+        assert!(later.reads[1] <= 450, "{later:?}");
+    });
+}
+
+#[test]
+fn a_burst_on_a_wide_link_waits_for_credit_only_for_a_moment() {
+    Rig::run(0, Shape::SMALL, async |rig| {
+        (0..1500).for_each(|_| rig.begin(0));
+        let burst = rig.watch(0..1, 1).await;
+        // The node's core takes 95 ms over them.
+        assert!(burst.done_per_second == 1500.0 && burst.failed == 0 && burst.reads[1] < 120, "{burst:?}");
+    });
+}
+
+#[test]
+fn the_calls_that_a_starved_node_has_no_time_for_go_abroad_and_none_fails() {
+    Rig::run(0, Shape::SMALL, async |rig| {
+        let _clients = rig.offer(0, 5000.0);
+        rig.watch(0..1, 1).await;
+        rig.nodes[0].starve(0.1);
+        let (first, later) = (rig.watch(0..1, 4).await, rig.watch(0..1, 4).await);
+        assert_eq!([first.failed, later.failed], [0; 2]);
+        assert!(later.reads[1] <= 300, "{later:?}");
+    });
 }

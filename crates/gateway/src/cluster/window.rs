@@ -1,0 +1,184 @@
+//! How much a link may be given that its node has not been seen to read. It is told the time, and does no I/O.
+//!
+//! What has been sent cannot be taken back. If a link's queue grew to a call's whole life, it would carry only calls that have
+//! expired, and their retries would keep it so. Calls beyond the window wait in the gateway instead, where they can still be
+//! given up or sent elsewhere. See journal/network/send-only-on-credit.md.
+//!
+//! A node reads in order, so any reply shows that it has read every earlier request. Each ping thereby measures the link's
+//! *rate*: what was unread ahead of it, in the time that it took. The window is what that rate carries in the *target* time.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use quorate_protocol::Instant;
+use tokio::sync::oneshot;
+
+/// The target is two round trips of the path and so much more, up to a third of a call's life.
+const QUEUE: Duration = Duration::from_millis(75);
+const LONGEST_TARGET: Duration = quorate_route::WRITE_LIFE.checked_div(3).expect("it is not zero");
+/// A call counts as so many bytes beside its own, for its answer and for its node's time.
+const CALL_BYTES: f64 = 1024.0;
+/// The window never closes further.
+const LEAST_BYTES: f64 = 4.0 * CALL_BYTES;
+const NEXT_TO_NOTHING: f64 = 2.0 * LEAST_BYTES;
+/// A link that is not limited may be given so much at once. All links may share one narrow way.
+const BURST_BYTES: f64 = 64.0 * CALL_BYTES;
+/// A quicker ping proves no higher rate. That bounds how fast the window grows on a short path.
+const SHORTEST_PROOF: Duration = Duration::from_millis(10);
+/// With each ping, so much is kept of a rate that is no longer used, and of the window if pings keep coming late.
+const KEPT: f64 = 0.85;
+
+pub struct Window {
+    /// The number of each call that may be unread, and what it counts as.
+    unread: VecDeque<(u64, f64)>,
+    used: f64,
+    size: f64,
+    ping: Option<Ping>,
+    /// When the last pong came, and what the node has read since.
+    read: (Instant, f64),
+    /// When the last ping was sent that has met no queue.
+    pub unhindered: Instant,
+    /// The round trip without a queue.
+    path: Duration,
+    target: Duration,
+    /// The rate as of the last ping that was in time, and how many have been late since.
+    rate: f64,
+    late_pings: i32,
+    /// Whether a ping has been late, and calls have been waiting ever since.
+    is_limited: bool,
+    /// The newest goes first, so that what is served in an overload is served quickly.
+    waiting: VecDeque<oneshot::Sender<()>>,
+}
+
+/// A ping that has not been answered.
+struct Ping {
+    sent: Instant,
+    /// What was unread then.
+    ahead: f64,
+    /// For how long since then the link has been [silent](Window::note_silence).
+    silence: Duration,
+}
+
+impl Default for Window {
+    fn default() -> Window {
+        let (unread, used, ping, read, unhindered, rate, late_pings, is_limited, waiting) =
+            Default::default();
+        let (size, path, target) = (BURST_BYTES, LONGEST_TARGET, LONGEST_TARGET);
+        Window {
+            unread,
+            used,
+            size,
+            ping,
+            read,
+            unhindered,
+            path,
+            target,
+            rate,
+            late_pings,
+            is_limited,
+            waiting,
+        }
+    }
+}
+
+impl Window {
+    pub fn is_open(&self) -> bool {
+        self.used < self.size
+    }
+
+    /// Whether any call waits for credit.
+    pub fn holds_calls(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// The round trip without a queue, if the link is limited, and has enough unread to be making one.
+    pub fn path_if_queueing(&self) -> Option<Duration> {
+        (self.is_limited && self.used > NEXT_TO_NOTHING).then_some(self.path)
+    }
+
+    /// Whether the link is given more than it carries. Either calls wait for it, or its last bytes, which were `heard` then,
+    /// have come far ahead of a pong.
+    pub fn is_narrow(&self, heard: Instant) -> bool {
+        (self.is_limited && self.holds_calls())
+            || self.ping.as_ref().is_some_and(|ping| heard.since(ping.sent) > 3 * self.target)
+    }
+
+    pub fn note_call(&mut self, number: u64, bytes: usize) {
+        self.unread.push_back((number, CALL_BYTES + bytes as f64));
+        self.used += CALL_BYTES + bytes as f64;
+    }
+
+    pub fn note_reply(&mut self, number: u64) {
+        while let Some((_, bytes)) = self.unread.pop_front_if(|it| it.0 <= number) {
+            (self.used, self.read.1) = (self.used - bytes, self.read.1 + bytes);
+        }
+    }
+
+    pub fn note_ping(&mut self, now: Instant) {
+        self.ping = Some(Ping { sent: now, ahead: self.used, silence: Duration::ZERO });
+    }
+
+    /// Takes in that the link has brought nothing for so long, and not because other links have taken its turn.
+    pub fn note_silence(&mut self, span: Duration) {
+        self.ping.iter_mut().for_each(|ping| ping.silence += span);
+    }
+
+    /// Takes in the answer to the last ping, whose `round_trip` is `None` if the gateway was held up meanwhile. No more than
+    /// `longest_path` of that is put down to the path.
+    pub fn note_pong(&mut self, now: Instant, round_trip: Option<Duration>, longest_path: Duration) {
+        let (ahead, silence) = self.ping.take().map_or_else(Default::default, |it| (it.ahead, it.silence));
+        let (since, read) = std::mem::replace(&mut self.read, (now, 0.0));
+        let Some(round_trip) = round_trip else { return };
+        // A narrow link keeps bringing bytes, but a path becomes longer only by a silence. If that was missed, the window closes
+        // until a ping has next to nothing ahead of it.
+        self.path = round_trip.min(match self.is_limited {
+            false => self.path.max(longest_path.min(self.path + silence)),
+            true if ahead > NEXT_TO_NOTHING => longest_path.min(self.path),
+            true => longest_path,
+        });
+        if round_trip < self.path + QUEUE / 2 {
+            self.unhindered = now - round_trip;
+        }
+        let has_lengthened = self.path > self.target;
+        self.target = LONGEST_TARGET.min(2 * self.path + QUEUE);
+        let per_second = |bytes: f64, time: Duration| bytes / time.max(SHORTEST_PROOF).as_secs_f64();
+        let (shown, target) = (per_second(ahead, round_trip), self.target.as_secs_f64());
+        if round_trip > self.target {
+            self.size = LEAST_BYTES.max(shown * KEPT.powi(self.late_pings) * target);
+            (self.late_pings, self.is_limited) = (self.late_pings + 1, true);
+            return;
+        }
+        let kept = if std::mem::take(&mut self.late_pings) > 0 { 0.0 } else { self.rate * KEPT };
+        self.rate = shown.max(per_second(read, now.since(since))).max(kept);
+        self.is_limited &= self.holds_calls() && !has_lengthened;
+        self.size = match self.is_limited {
+            true => LEAST_BYTES.max(self.rate * target),
+            // On a long path, the target alone would only double it with each ping.
+            false => BURST_BYTES.max(2.0 * self.rate * target),
+        };
+    }
+
+    /// Ends when there is credit for a call, or else that should choose a node again.
+    pub fn wait(&mut self) -> oneshot::Receiver<()> {
+        let (waiter, turn) = oneshot::channel();
+        self.waiting.push_back(waiter);
+        turn
+    }
+
+    /// Wakes as many calls as there is credit for.
+    pub fn serve(&mut self) {
+        while self.waiting.pop_front_if(|it| it.is_closed()).is_some() {}
+        let usual = CALL_BYTES.max(self.used / self.unread.len().max(1) as f64);
+        let mut room = self.size - self.used;
+        while room > 0.0
+            && let Some(waiter) = self.waiting.pop_back()
+        {
+            room -= usual * f64::from(waiter.send(()).is_ok());
+        }
+    }
+
+    /// Has all waiting calls choose a node again.
+    pub fn dismiss(&mut self) {
+        self.waiting = VecDeque::new();
+    }
+}
