@@ -25,6 +25,8 @@ pub const OPENING: [u8; 2] = [0xf1, b'Q'];
 pub const VERSION: u8 = 1;
 /// A larger request may have to wait unread for admission, so it should have a connection apart from the others.
 pub const LARGE: usize = 256 << 10;
+/// No gateway can have a node hold its answers for longer.
+pub const LONGEST_BEAT: Duration = Duration::from_millis(10);
 /// The number of a request that wants no reply.
 pub const UNANSWERED: u64 = 0;
 
@@ -79,7 +81,7 @@ pub enum Request<'a> {
     /// Gives the token, if any, by which all later requests are judged. It may be repeated with another.
     /// The first is followed by the name of the gateway's clock.
     Hello(Option<String>),
-    /// Asks for a [`Pong`].
+    /// Asks for a [`Pong`]. It may be followed by [the link's beat](beat_in).
     Ping,
     /// Asks for the [`Chart`].
     Chart,
@@ -108,6 +110,12 @@ pub enum Request<'a> {
     MoreChanges(u64),
     /// Ends that watch, unless a request waits for it.
     Unwatch(u64),
+}
+
+/// The beat on which a node is to answer, if these bytes are a `Ping`. Version 13 neither sends nor heeds one.
+pub fn beat_in(request: &[u8]) -> Duration {
+    quorate_transport::frame::decode(request)
+        .map_or(Duration::ZERO, |(_, beat): (Request, Duration)| beat.min(LONGEST_BEAT))
 }
 
 /// What a call needs because of the gateway's other calls, which its node may not have seen.

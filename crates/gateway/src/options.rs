@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use quorate_call::wire::LONGEST_BEAT;
 use quorate_port::Listener;
 
 /// How a gateway is set up.
@@ -41,6 +42,10 @@ pub struct Options {
     // journal/transactions/provisional-reads.md.
     #[arg(long)]
     pub provisional_reads: bool,
+    /// Under heavy load, send to each node at most once in so many milliseconds, so that calls share packets. 0 turns that off
+    #[arg(long, value_name = "MS", default_value_t = 3)]
+    #[arg(value_parser = clap::value_parser!(u64).range(..=LONGEST_BEAT.as_millis() as u64))]
+    pub beat_ms: u64,
     /// A SOCKS5 proxy for the calls to other regions
     #[arg(long, value_name = "ADDRESS", requires = "region")]
     pub wan_proxy: Option<SocketAddr>,

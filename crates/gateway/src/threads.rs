@@ -18,7 +18,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use crate::port::Gateway;
 
-const MEASURE_EVERY: Duration = Duration::from_millis(250);
+pub const MEASURE_EVERY: Duration = Duration::from_millis(250);
 /// A thread that is busy for more than this share of the time gets no new connections. If all are, another starts.
 const HAS_ROOM: f64 = 0.65;
 /// One that is busier than this gives connections away.
@@ -84,7 +84,7 @@ impl Threads {
                     let (then, worked) = std::mem::replace(&mut last, (Instant::now(), thread_time()));
                     let elapsed = (last.0 - then).max(MEASURE_EVERY);
                     busy = (busy + (last.1 - worked).div_duration_f64(elapsed)) / 2.0;
-                    gateway.pace.adjust(elapsed, busy);
+                    gateway.pace.adjust(&gateway.cluster, elapsed, busy);
                     quorate_port::metrics::flush();
                     if gateway.cluster.readiness().is_err() {
                         unready = last.0;

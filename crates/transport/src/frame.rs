@@ -8,6 +8,7 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use parking_lot::Mutex;
@@ -16,6 +17,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
 
 const HEADER: usize = 12;
 /// The largest frame that may arrive before the sender has said who it is.
@@ -33,6 +35,8 @@ const MAX_FRAME_WEIGHT: usize = MAX_BACKLOG / 4;
 const KEPT_BUFFER: usize = 256 << 10;
 const READ_SIZE: usize = 32 << 10;
 const BYTES_PER_TURN: usize = 128 << 10;
+/// So many bytes fill packets by themselves, and wait for no beat.
+const FULL_WRITE: usize = 32 << 10;
 
 static DAMAGED_FRAMES: LazyLock<IntCounter> = LazyLock::new(|| {
     let help = "Frames from other nodes that failed their checksum. Each closed its connection.";
@@ -260,6 +264,8 @@ pub struct Outbox {
     /// Queued, or being written. Past the limit it never falls, so that no later frame hides a loss.
     backlog: AtomicUsize,
     ready: Notify,
+    /// Notified when a [`FULL_WRITE`] has gathered.
+    filled: Notify,
 }
 
 #[derive(Default)]
@@ -269,6 +275,8 @@ struct Frames {
     weight: usize,
     /// Whether the pump has been told of them.
     is_due: bool,
+    /// See [`Outbox::set_beat`].
+    beat: Duration,
 }
 
 impl Outbox {
@@ -291,6 +299,20 @@ impl Outbox {
         if is_urgent && !std::mem::replace(&mut queue.is_due, true) {
             self.ready.notify_one();
         }
+        if before < FULL_WRITE && queue.bytes.len() >= FULL_WRITE {
+            self.filled.notify_waiters();
+        }
+    }
+
+    /// From now on it writes at most once in this time, so that more frames share each packet. What follows a longer silence
+    /// leaves at once. See journal/speed/calls-and-votes-share-packets.md.
+    pub fn set_beat(&self, beat: Duration) {
+        self.queue.lock().beat = beat;
+    }
+
+    /// The time that was last set so.
+    pub fn beat(&self) -> Duration {
+        self.queue.lock().beat
     }
 
     /// The bytes that are queued or being written.
@@ -311,10 +333,21 @@ impl Outbox {
 
     /// The same, with buffers that keep at most so many bytes between writes.
     pub async fn pump_keeping(&self, mut writer: Writer, kept: usize) -> io::Result<()> {
-        let mut writing = Frames::default();
+        let (mut writing, mut next_beat) = (Frames::default(), None);
         loop {
             self.ready.notified().await;
-            std::mem::swap(&mut writing, &mut self.queue.lock());
+            if let Some(beat) = next_beat.filter(|&beat| Instant::now() < beat) {
+                let filled = self.filled.notified();
+                if self.queue.lock().bytes.len() < FULL_WRITE {
+                    _ = timeout_at(beat, filled).await;
+                }
+            }
+            {
+                let queue = &mut *self.queue.lock();
+                writing.beat = queue.beat;
+                std::mem::swap(&mut writing, queue);
+            }
+            next_beat = (!writing.beat.is_zero()).then(|| Instant::now() + writing.beat);
             writer.write_all(&writing.bytes).await?;
             writer.flush().await?;
             let lower = |backlog| (backlog <= MAX_BACKLOG).then(|| backlog - writing.weight);
@@ -348,6 +381,32 @@ mod tests {
             }
         };
         tokio::select! { () = read => {}, end = outbox.pump(writer) => panic!("{end:?}") }
+    }
+
+    #[test]
+    fn frames_wait_for_a_beat_unless_they_follow_a_silence_or_fill_packets() {
+        let arrivals = quorate_virtual_time::run(0, async || {
+            let ((writer, mut inbox), outbox, began) = (pipe(), Outbox::default(), Instant::now());
+            inbox.trust();
+            outbox.set_beat(Duration::from_millis(5));
+            let sending = async {
+                for (millis, bytes) in [(0, 1), (1, 1), (2, 1), (20, 1), (21, 1), (22, FULL_WRITE)] {
+                    tokio::time::sleep_until(began + Duration::from_millis(millis)).await;
+                    outbox.send(&"x".repeat(bytes));
+                }
+                std::future::pending().await
+            };
+            let receiving = async {
+                let mut arrivals = [0; 6];
+                for arrival in &mut arrivals {
+                    inbox.frame().await.unwrap();
+                    *arrival = began.elapsed().as_millis();
+                }
+                arrivals
+            };
+            tokio::select! { it = receiving => it, never = sending => never, end = outbox.pump(writer) => panic!("{end:?}") }
+        });
+        assert_eq!(arrivals, [0, 5, 5, 20, 22, 22]);
     }
 
     #[tokio::test]

@@ -18,8 +18,11 @@ const WEIGHT: [f64; 2] = [1.12, 0.86];
 const HAS_WORK: Range<f64> = 0.1..0.4;
 /// A turn with this much work in it gains little from more, so the window is never longer than that takes to arrive.
 const ENOUGH_WORK: Duration = Duration::from_micros(1000);
+/// A link to a peer writes at most once in so many of the longest windows, at a node that has many requests.
+const WINDOWS_IN_A_BEAT: f64 = 2.5;
 
 thread_local! {
+    static BEAT: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     static WINDOW: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     static TURN_BEGAN: Cell<Option<Instant>> = const { Cell::new(None) };
     static FELL_ASLEEP: Cell<Option<Instant>> = const { Cell::new(None) };
@@ -29,6 +32,12 @@ thread_local! {
 /// How far apart this worker's syncs should be. A sync costs several times what a packet does.
 pub fn sync_interval() -> Duration {
     WINDOW.get() * 3 / 2
+}
+
+/// How far apart the writes on this worker's links to its peers should be. Each region's votes otherwise take a packet in
+/// every turn. A write waits for it only twice, so it can be longer than the window.
+pub fn beat() -> Duration {
+    BEAT.get()
 }
 
 /// Called when the worker has woken.
@@ -83,6 +92,7 @@ pub fn adjust(demand: &Demand, limits: &RangeInclusive<Duration>) {
     } else {
         (3 * now + wanted) / 4
     });
+    BEAT.set(demand.beat(*limits.end()));
 }
 
 impl Demand {
@@ -94,7 +104,15 @@ impl Demand {
 
     /// The reasons for a window that more workers would not end, from 0 to 1.
     fn need_to_gather(&self) -> f64 {
-        ramp(self.requests_per_second * self.workers as f64, MANY_REQUESTS).max(self.cpu)
+        self.has_many_requests().max(self.cpu)
+    }
+
+    fn has_many_requests(&self) -> f64 {
+        ramp(self.requests_per_second * self.workers as f64, MANY_REQUESTS)
+    }
+
+    fn beat(&self, longest_window: Duration) -> Duration {
+        longest_window.mul_f64(WINDOWS_IN_A_BEAT * self.has_many_requests())
     }
 
     fn window(&self, limits: &RangeInclusive<Duration>) -> Duration {
@@ -118,6 +136,16 @@ mod tests {
     #[test]
     fn nothing_waits_at_a_node_that_has_time_or_no_work() {
         assert_eq!([micros(2, 1.0, 4000.0, 0.0), micros(8, 0.08, 100.0, 1.0)], [0, 0]);
+    }
+
+    #[test]
+    fn only_many_requests_put_the_links_on_a_beat() {
+        let beat = |(requests_per_second, cpu, window)| {
+            Demand { busy: 0.9, requests_per_second, workers: 3, cpu }
+                .beat(Duration::from_millis(window))
+                .as_millis()
+        };
+        assert_eq!([(1500.0, 1.0, 2), (4000.0, 0.0, 2), (4000.0, 1.0, 0)].map(beat), [0, 5, 0]);
     }
 
     #[test]

@@ -29,6 +29,8 @@ pub struct Way {
     pub delay: Cell<Duration>,
     /// The units that have passed.
     pub carried: Cell<u64>,
+    /// In how many pieces they have. On a pipe, each stands for a packet.
+    pub pieces: Cell<u64>,
     free_at: Cell<Option<Instant>>,
     is_cut: Cell<bool>,
     mended: Notify,
@@ -56,6 +58,7 @@ impl Way {
             }
         }
         self.carried.update(|carried| carried + units);
+        self.pieces.update(|pieces| pieces + 1);
     }
 }
 

@@ -238,6 +238,10 @@ impl<'a> Conversation<'a> {
                     {
                         self.answer_warm(head.number, order, pass.as_ref(), stamps).is_some()
                     }
+                    (Some(Request::Ping), _) => {
+                        self.outbox.set_beat(wire::beat_in(rest));
+                        false
+                    }
                     (Some(Request::Hello(token)), _) => {
                         self.show(token.as_deref());
                         pass = None;

@@ -1,4 +1,4 @@
-//! One connection to one worker of a node. The requests of one turn of the event loop leave in one write.
+//! One connection to one worker of a node. The requests of one turn of the event loop, or of one beat, leave in one write.
 
 use std::cell::{Cell, RefCell};
 use std::io;
@@ -21,13 +21,15 @@ const NEVER: Instant = Instant(u64::MAX);
 
 #[derive(Default)]
 pub struct Link {
-    outbox: Outbox,
+    pub outbox: Outbox,
     waiting: RefCell<FxHashMap<u64, Waiting>>,
     last_number: Cell<u64>,
     /// When any bytes last came.
     pub heard: Cell<Instant>,
     /// When it was last given a call.
     pub used: Cell<Instant>,
+    /// How many calls it has been given since its beat was last set.
+    pub calls: Cell<u32>,
     pub window: RefCell<Window>,
     /// The token that the node judges its requests by.
     pub token: RefCell<Option<String>>,
@@ -125,9 +127,14 @@ impl Link {
                 is_patient: false,
             };
             self.waiting.borrow_mut().insert(number, waiting);
-            self.outbox.send(&(Head { number, project: project.into() }, request));
+            let head = Head { number, project: project.into() };
+            match request {
+                Request::Ping => self.outbox.send(&(head, request, self.outbox.beat())),
+                _ => self.outbox.send(&(head, request)),
+            }
             if let Request::Call { order, .. } = request {
                 self.window.borrow_mut().note_call(number, order.size());
+                self.calls.update(|calls| calls + 1);
             }
         }
         Asked { link: self.clone(), number }

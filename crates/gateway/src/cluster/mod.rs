@@ -3,8 +3,9 @@
 //! `seeds` finds the nodes, whose `identity` must be that of one cluster.
 //! `upkeep` keeps a `link` to some of each one's workers, and pings them. That gives each `peer` a
 //! grade of `health`, and its `shares` of the groups. `search` takes a call to the best of its group's replicas,
-//! and to others if that one fails. It sends only what each link's `window` allows.
+//! and to others if that one fails. It sends only what each link's `window` allows, and under load on `beats`.
 
+mod beats;
 mod dial;
 mod health;
 mod hedging;
@@ -49,6 +50,7 @@ pub struct Cluster {
     seeds: Vec<String>,
     region_name: Option<String>,
     wan_proxy: Option<SocketAddr>,
+    pub longest_beat: Duration,
     /// A random number. It spreads the links that many gateways keep for watching, over nodes and over workers.
     lot: usize,
     served: Arc<Served>,
@@ -105,6 +107,7 @@ impl Cluster {
             seeds,
             region_name,
             wan_proxy,
+            longest_beat: Duration::from_millis(options.beat_ms),
             lot: rand::random::<u16>().into(),
             served: Served::new(list, &options.nodes).into(),
             shown: Arc::default(),
@@ -121,13 +124,14 @@ impl Cluster {
         );
         let (dialer, region_name, served, shown) =
             (self.dialer.clone(), self.region_name.clone(), self.served.clone(), self.shown.clone());
-        let Cluster { wan_proxy, lot, .. } = *self;
+        let Cluster { wan_proxy, longest_beat, lot, .. } = *self;
         move || {
             Rc::new(Cluster {
                 dialer,
                 seeds,
                 region_name,
                 wan_proxy,
+                longest_beat,
                 lot,
                 served,
                 shown,

@@ -62,6 +62,8 @@ pub struct State {
     pub has_served: bool,
     /// As in [`Welcome::process`], for all of its links.
     pub process: u64,
+    /// While its calls share one link, that is the link of this partition's worker. The node passes them on to its others.
+    pub carrier: Option<Partition>,
     /// As in [`Pong::active_workers`].
     active_workers: u16,
     /// A second, and how many calls in it have gone through the wrong worker.
@@ -134,17 +136,27 @@ impl State {
     ) -> (Option<Rc<Link>>, Option<Lane>) {
         self.wanted = now;
         let own = self.lane_of(partition);
-        let of = |lane: Lane| self.lines.iter().find(|line| line.lane == lane).map(|line| line.link.clone());
-        match (self.any_link(), of(if is_large { Lane::Bulk } else { own })) {
+        let of = |lane: Lane| self.line(lane).map(|line| line.link.clone());
+        let (any, shared) =
+            (self.any_link(), self.carrier.filter(|_| !is_large).and_then(|it| of(self.lane_of(Some(it)))));
+        match (any, of(if is_large { Lane::Bulk } else { own })) {
             (None, _) => (None, Some(own)),
-            (_, Some(link)) => (Some(link), None),
+            (_, Some(link)) => {
+                // It stays open beside a shared link, since only its pings show how that worker is.
+                link.used.set(now);
+                (shared.or(Some(link)), None)
+            }
             _ if is_large => (None, Some(Lane::Bulk)),
             (other, None) => {
                 let (second, (counted, count)) = (now.0 / 1_000_000, self.detours);
                 self.detours = (second, if counted == second { count + 1 } else { 1 });
-                (other, (self.detours.1 >= DETOURS_FOR_A_LINK).then_some(own))
+                (shared.or(other), (self.detours.1 >= DETOURS_FOR_A_LINK).then_some(own))
             }
         }
+    }
+
+    fn line(&self, lane: Lane) -> Option<&Line> {
+        self.lines.iter().find(|line| line.lane == lane)
     }
 
     fn lane_of(&self, partition: Option<Partition>) -> Lane {
@@ -153,9 +165,13 @@ impl State {
 
     /// Whether this partition's worker has a majority, and has been heard so lately that a silence must be another's.
     pub fn has_just_served(&self, partition: Option<Partition>, now: Instant) -> bool {
-        let line = self.lines.iter().find(|line| line.lane == self.lane_of(partition));
-        line.is_some_and(|it| {
-            it.condition < Condition::CutOff && now.since(it.link.heard.get()) < LAST_PATIENCE / 2
+        let is_recent = |since: Instant| now.since(since) < LAST_PATIENCE / 2;
+        let carrier = self.carrier.and_then(|it| self.line(self.lane_of(Some(it))));
+        self.line(self.lane_of(partition)).is_some_and(|own| {
+            // A link that only watches is seldom heard, so it counts unless its pong is late.
+            let is_in_time = !own.awaits_pong || is_recent(own.pinged);
+            let heard = carrier.filter(|_| is_in_time).unwrap_or(own).link.heard.get();
+            own.condition < Condition::CutOff && is_recent(heard.max(own.link.heard.get()))
         })
     }
 

@@ -16,7 +16,7 @@ use super::dial::{Dialed, is_mistake};
 use super::health::{Grade, Signs};
 use super::identity::ClusterId;
 use super::link::Link;
-use super::peer::{Lane, Line, Peer};
+use super::peer::{Lane, Line, Peer, State};
 use super::shares::{HARMLESS_WAIT, Standing};
 
 const TICK: Duration = Duration::from_millis(20);
@@ -223,12 +223,13 @@ impl Cluster {
 
     /// Sends the pings that cannot go [with a call](Cluster::link_to).
     fn ping_if_due(self: &Rc<Self>, peer: &Rc<Peer>, now: Instant) {
-        let lines = &mut peer.state.borrow_mut().lines;
+        let State { lines, carrier, .. } = &mut *peer.state.borrow_mut();
         let pinged = || lines.iter().filter(|line| line.lane != Lane::Bulk).map(|line| line.pinged);
         let every = if peer.grade.get() == Grade::Healthy { PING_EVERY } else { PING_BUSY_EVERY };
-        // A node's idle links take turns.
+        // A node's idle links take turns, unless their workers get calls through another.
+        let turns = if carrier.is_some() { 1 } else { pinged().count() as u32 };
         let next = pinged().min().filter(|&oldest| {
-            now.since(oldest) >= every * pinged().count() as u32 || pinged().all(|at| now.since(at) >= every)
+            now.since(oldest) >= every * turns || pinged().all(|at| now.since(at) >= every)
         });
         for line in lines {
             if line.lane == Lane::Bulk {

@@ -186,6 +186,7 @@ impl Rig {
             },
             Err(error) => unless_done(error.may_take_effect()),
         };
+        through.pace.note_call(began.elapsed());
         calls.borrow_mut()[number].end = Some((Instant::now(), told));
         (number, told, quorate_transport::uptime().0).hash(&mut *trace.borrow_mut());
         told

@@ -23,6 +23,8 @@ use tokio::time::sleep;
 use crate::Options;
 use crate::cluster::{Cluster, Dialer};
 use crate::list::List;
+use crate::pace::Pace;
+use crate::threads::MEASURE_EVERY;
 use load::Record;
 use node::Node;
 
@@ -100,6 +102,7 @@ impl Access {
 struct Gateway {
     region: usize,
     cluster: Rc<Cluster>,
+    pace: Rc<Pace>,
     access: Access,
 }
 
@@ -143,7 +146,15 @@ impl Gateway {
         let cluster = Cluster::new(dialer, &options, list);
         let keeping = cluster.clone();
         spawn_local(async move { keeping.keep_in_touch().await });
-        Gateway { region, cluster, access: Access::default() }
+        let pace = Rc::<Pace>::default();
+        let (adjusting, of) = (pace.clone(), cluster.clone());
+        spawn_local(async move {
+            loop {
+                sleep(MEASURE_EVERY).await;
+                adjusting.adjust(&of, MEASURE_EVERY, 0.0);
+            }
+        });
+        Gateway { region, cluster, pace, access: Access::default() }
     }
 }
 

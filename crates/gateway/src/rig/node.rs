@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use quorate_admission::{Class, Request as Work, Settings};
-use quorate_call::wire::{Head, Pong, Preface, Reply, Request, Welcome};
+use quorate_call::wire::{self, Head, Pong, Preface, Reply, Request, Welcome};
 use quorate_call::{Answer, Message, Order};
 use quorate_protocol::{Instant, NodeId, Tenant};
 use quorate_transport::frame::{Connection, Inbox, Outbox};
@@ -87,7 +87,11 @@ impl Node {
     }
 
     pub fn pause(&self, is_paused: bool) {
-        self.workers.iter().for_each(|worker| worker.core.cut(is_paused));
+        (0..self.workers.len()).for_each(|worker| self.pause_worker(worker, is_paused));
+    }
+
+    pub fn pause_worker(&self, worker: usize, is_paused: bool) {
+        self.workers[worker].core.cut(is_paused);
     }
 
     /// Leaves each worker this part of a core.
@@ -128,10 +132,13 @@ impl Node {
             worker.core.carry(TO_DECODE * frames.len() as u64).await;
             while tasks.try_join_next().is_some() {}
             for frame in frames {
-                let ((Head { number, .. }, request), _rest) = postcard::take_from_bytes(&frame).unwrap();
-                let reply = match request {
+                let (Head { number, .. }, request) = postcard::take_from_bytes(&frame).unwrap();
+                let reply = match postcard::from_bytes(request).unwrap() {
                     Request::Hello(_) => Reply::Welcome(self.welcome(worker)),
-                    Request::Ping => Reply::Pong(self.pong(worker)),
+                    Request::Ping => {
+                        outbox.set_beat(wire::beat_in(request));
+                        Reply::Pong(self.pong(worker))
+                    }
                     Request::Chart => Reply::Chart(self.shape.chart()),
                     Request::Locate(node) => Reply::Address(address(node)),
                     Request::Call { order, expires, .. } => {

@@ -192,3 +192,40 @@ fn the_calls_that_a_starved_node_has_no_time_for_go_abroad_and_none_fails() {
         assert!(later.reads[1] <= 300, "{later:?}");
     });
 }
+
+/// The packets that the first gateway sends and receives for each call, and its reads' 99th percentile.
+fn packets_and_wait(shape: Shape, rate: f64) -> (f64, u128) {
+    Rig::run(0, shape, async |rig| {
+        let _clients = rig.offer(0, rate);
+        let packets = || rig.gateways[0].access.0.iter().map(|way| way.pieces.get()).sum::<u64>();
+        rig.watch(0..1, 2).await;
+        let (before, calls) = (packets(), rig.watch(0..1, 1).await);
+        assert_eq!((calls.failed, calls.done_abroad), (0, 0));
+        ((packets() - before) as f64 / calls.done_per_second, calls.reads[1])
+    })
+}
+
+/// Bug 6150.
+#[test]
+fn calls_share_packets_at_the_peak_and_wait_for_no_beat_where_that_gains_little() {
+    let large = Shape { gateways_per_region: 1, ..Shape::PEAK };
+    let [peak, light, on_one_link] = [(large, 33_000.0), (large, 3000.0), (Shape::SMALL, 8000.0)]
+        .map(|(shape, rate)| packets_and_wait(shape, rate));
+    println!("{peak:?} {light:?} {on_one_link:?}");
+    assert!(peak.0 < 0.8 && peak.1 <= 7, "{peak:?}");
+    assert!(light.1 <= 1 && on_one_link.1 <= 2, "{light:?} {on_one_link:?}");
+}
+
+/// Its calls then take the link of one worker to each node.
+#[test]
+fn a_busy_gateway_still_notices_any_worker_that_stops() {
+    for worker in 0..2 {
+        Rig::run(0, MEDIUM, async |rig| {
+            let _clients = rig.offer(0, 7000.0);
+            rig.watch(0..1, 2).await;
+            rig.nodes[0].pause_worker(worker, true);
+            let (first, later) = (rig.watch(0..1, 1).await, rig.watch(0..1, 1).await);
+            assert!(first.failed == 0 && first.reads[1] < 500 && later.reads[1] < 50, "{first:?} {later:?}");
+        });
+    }
+}
