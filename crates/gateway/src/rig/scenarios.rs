@@ -46,7 +46,7 @@ impl Rig {
 fn storm(seed: u64) -> u64 {
     Rig::run(seed, MEDIUM, async |rig| {
         println!("seed {seed}");
-        let _clients = rig.offer_everywhere(200.0);
+        let clients = rig.offer_everywhere(200.0);
         for _ in 0..40 {
             spawn_local(rig.clone().strike());
             sleep(Duration::from_millis(500)).await;
@@ -54,6 +54,10 @@ fn storm(seed: u64) -> u64 {
         sleep(Duration::from_secs(20)).await;
         let after = rig.watch(0..REGIONS, 2).await;
         assert!(after.failed == 0 && after.reads[1] < 200, "it has not recovered: {after:?}");
+        drop(clients);
+        sleep(Duration::from_secs(20)).await;
+        let _clients = rig.offer_everywhere(200.0);
+        assert_eq!(rig.watch(0..REGIONS, 1).await.done_abroad, 0, "the calls have not come home");
         rig.record.trace()
     })
 }
