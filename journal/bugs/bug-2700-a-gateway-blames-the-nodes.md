@@ -1,6 +1,6 @@
 # Bug 2700: a gateway blames the nodes for its own machine
 
-**This bug is open.** It is fixed in part.
+**This bug is fixed** by [finishing first](../network/finish-before-you-begin.md) and by [sending only on credit](../network/send-only-on-credit.md), which has replaced the rules below. The peak has not been run again.
 
 **How it showed.** At [the peak](../speed/the-peak.md), nine gateways fell seconds behind. The worst took over 3 cores, where the others took 1.2. Those that we read graded nodes as silent up to 110,000 times, against under 200.
 
@@ -36,6 +36,4 @@ The small case was run again on real processes: five nodes and a gateway, whose 
 
 Our first runs had throttled the nodes' links to each other too, and failed even at 70%. They were thrown away.
 
-**What is left.** A link still takes all the calls of a quarter of a second, and of 1.5 s if few answers come.
-
-**The tests** are those of this bug in `gateway/src/cluster/tests.rs`. `known_issue_2700_a_link_is_not_given_far_more_than_it_can_carry` is expected to fail.
+**What that left.** A link still took all the calls of a quarter of a second, and of 1.5 s if few answers came.

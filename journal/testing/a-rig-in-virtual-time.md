@@ -31,3 +31,13 @@ Loopback sockets work, but the kernel's timers are not virtual, and it cannot be
 The rig is kinder, probably because its clients pause before they try again, and it loses no packets. It also showed something new: three calls in four went abroad, through the same narrow link.
 
 **Its speed.** Eight seconds of 75 gateways and 180 nodes, at 22,000 calls a second, take 12 s of one core. A storm of 40 faults among 15 nodes lasts 44 s, and takes 2.
+
+**Planted bugs.** Five were planted in the gateway, one at a time, and met the storms.
+
+| The bug | Caught |
+|---|---|
+| A copy whose link has broken is not in doubt | By the first seed |
+| A copy that is still running is not reported | By the first seed |
+| A write is given two more seconds to live | By the first seed |
+| A link does not rouse its calls at their deadlines | By the first seed |
+| A node is not dialed again after three failures | **Not by ten seeds,** since other regions served its calls. A storm now also checks that calls come home, and its first seed catches this |
