@@ -67,14 +67,14 @@ pub enum Fault {
         /// A name from cluster.json, such as us-east-1
         node: String,
     },
-    /// Take a part of a node's CPU away, by freezing it for that part of every 100 ms
+    /// Take a part of a node's or a gateway's CPU away, by freezing it for that part of every 100 ms
     Throttle {
-        /// A name from cluster.json, such as us-east-1
+        /// A name such as us-east-1 or us-east-gateway
         node: String,
         /// How much it loses, from 1 to 99
         percent: u32,
     },
-    /// Wake a paused node or gateway, or end a node's stall or throttle
+    /// Wake a paused node or gateway, or end its stall or throttle
     Resume {
         /// A name such as us-east-1 or us-east-gateway
         node: String,

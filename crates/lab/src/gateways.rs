@@ -12,6 +12,7 @@ use nix::unistd::Pid;
 use serde::{Deserialize, Serialize};
 
 use crate::layout::Layout;
+use crate::throttle::Throttle;
 use crate::wan::Wan;
 use crate::{NodeInfo, Region, ports, process, secrets, sys};
 
@@ -43,6 +44,7 @@ pub struct Gateway {
     list: PathBuf,
     log: PathBuf,
     child: Option<Child>,
+    throttle: Option<Throttle>,
 }
 
 impl Gateway {
@@ -81,7 +83,7 @@ impl Gateway {
         }
         sys::pass_listener(&mut command, socket);
         let log = layout.dir.join(format!("{}.log", info.name()));
-        Ok(Gateway { info, command, list, log, child: None })
+        Ok(Gateway { info, command, list, log, child: None, throttle: None })
     }
 
     /// Does nothing if the gateway is up.
@@ -94,14 +96,21 @@ impl Gateway {
     }
 
     /// Returns the id of the process that has got the signal.
-    pub fn signal(&self, signal: Signal) -> Result<u32> {
+    pub fn signal(&mut self, signal: Signal) -> Result<u32> {
+        self.throttle = None;
         let is_down = || format!("{0} is down. Start it with `quorate fault start {0}`", self.info.name());
         let pid = self.info.pid.with_context(is_down)?;
         kill(Pid::from_raw(pid as i32), signal)?;
         Ok(pid)
     }
 
+    pub fn throttle(&mut self, percent: u32) -> Result<()> {
+        self.throttle = Some(Throttle::begin(self.signal(Signal::SIGCONT)?, percent));
+        Ok(())
+    }
+
     pub fn kill(&mut self) {
+        self.throttle = None;
         if let Some(mut child) = self.child.take() {
             _ = child.kill().and_then(|()| child.wait());
         }
@@ -118,7 +127,7 @@ impl Gateway {
     /// or stopped is started again. One that has given up with an error is not.
     pub fn reap(&mut self, restarts: bool) -> bool {
         let Some(status) = self.child.as_mut().and_then(|child| child.try_wait().ok()?) else { return false };
-        (self.child, self.info.pid) = (None, None);
+        (self.child, self.info.pid, self.throttle) = (None, None, None);
         if restarts && (status.success() || status.signal().is_some()) {
             _ = self.start();
         }

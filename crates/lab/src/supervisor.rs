@@ -171,7 +171,10 @@ impl Supervisor {
                     (1..100).contains(&percent),
                     "a throttle takes from 1 to 99 percent. `resume` ends it"
                 );
-                self.node(&node)?.throttle(percent)?;
+                match self.gateway(&node) {
+                    Ok(mut gateway) => gateway.throttle(percent)?,
+                    Err(_) => self.node(&node)?.throttle(percent)?,
+                }
             }
             Fault::Stall { node } => self.node(&node)?.stall()?,
             Fault::Resume { node } => drop(self.node(&node)?.resume()?),

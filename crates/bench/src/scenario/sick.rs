@@ -18,7 +18,7 @@ pub struct Options {
     /// What goes wrong. Several are tried one after the other
     #[arg(long, value_delimiter = ',', default_value = "throttle,stall,pause")]
     fault: Vec<Sickness>,
-    /// The node that it happens to
+    /// The node that it happens to, or a gateway such as us-east-gateway, which has no disk to stall
     #[arg(long, value_name = "NAME", default_value = "us-central-1")]
     node: String,
     /// How long each fault lasts
