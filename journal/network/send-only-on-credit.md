@@ -34,6 +34,8 @@ A late ping may mean a queue, and then the window must close. Or the path has be
 Links that share a narrow way are silent by turns. So a link's silence counts only if its whole region is silent, or if another's ping is quick meanwhile. Without the second condition, one slow node of three failed 2,871 calls.
 It was also wrong to give a link its old rate back once it had found a longer path. When it was mistaken, it sent 4 s of calls at once.
 
+A pause of the gateway itself counts as a silence too. At first such pings were ignored, as they are for a node's health. But under a quota of processor time every ping abroad spans a pause, and no window would ever have opened.
+
 **What a longer path costs now.** No call fails in any of nine cases, from 90 to 1,000 ms. But some wait.
 
 | At 7,000 calls a second, 500 ms longer: read p99 in the first seconds, ms | Before | After |

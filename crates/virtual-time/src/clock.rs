@@ -30,6 +30,11 @@ pub fn run<T: Send>(seed: u64, work: impl AsyncFnOnce() -> T + Send) -> T {
         .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
+/// Lets time pass in which no task runs, as if the thread had lost its core.
+pub fn hold_up(span: Duration) {
+    NOW.set(Some(NOW.get().expect("it is called within a run") + span));
+}
+
 #[unsafe(no_mangle)]
 unsafe extern "C" fn clock_gettime(clock: libc::clockid_t, out: *mut libc::timespec) -> c_int {
     let Some(now) = NOW.get() else {

@@ -12,5 +12,5 @@
 mod clock;
 mod pipe;
 
-pub use clock::run;
+pub use clock::{hold_up, run};
 pub use pipe::{Way, pipe};

@@ -59,7 +59,7 @@ impl Cluster {
                     self.choose_whom_to_watch(now);
                     self.renew_token();
                 }
-                self.tick(now, elapsed.min(HELD_UP));
+                self.tick(now, elapsed);
             }
         };
         tokio::select! { biased; mistake = self.keep_asking_seeds() => mistake, never = ticking => never }
@@ -96,6 +96,7 @@ impl Cluster {
         let peers = Vec::from_iter(self.known.peers.borrow().values().cloned());
         self.measure_regions(&peers);
         tend_windows(&peers, now, elapsed);
+        let elapsed = elapsed.min(HELD_UP);
         for peer in &peers {
             self.ping_if_due(peer, now);
             peer.state.borrow().lines.iter().for_each(|line| line.link.rouse(now + 2 * TICK));
@@ -287,12 +288,16 @@ impl Cluster {
         let is_sparing = pong.are_links_full || pong.has_backlog;
         peer.state.borrow_mut().health.note_load(pong.is_overloaded || is_sparing);
         // A gateway that was held up meanwhile has not measured the node.
-        let is_measured = asked >= known.attentive_since.get() && now.since(known.ticked.get()) < HELD_UP;
-        if is_measured {
+        let unticked = now.since(known.ticked.get());
+        if asked >= known.attentive_since.get() && unticked < HELD_UP {
             peer.state.borrow_mut().measure(link, pong, now);
         }
+        // But its windows must go on opening, even if it is held up all the time.
+        if unticked >= HELD_UP {
+            link.window.borrow_mut().note_silence(unticked);
+        }
         let longest_path = self.longest_path(peer.id.region, link, now.since(asked));
-        link.window.borrow_mut().note_pong(now, is_measured.then(|| now.since(asked)), longest_path);
+        link.window.borrow_mut().note_pong(now, now.since(asked), longest_path);
         if is_sparing {
             peer.state.borrow_mut().spares_until = now + SPARES_FOR;
         }
@@ -448,7 +453,7 @@ fn tend_windows(peers: &[Rc<Peer>], now: Instant, elapsed: Duration) {
     for_each_link(&mut |region, link| {
         let (window, own) = (&mut *link.window.borrow_mut(), link.heard.get());
         // Links that share a narrow way are silent by turns, but never all at once, and none of their pings is quick.
-        if is_silent(heard[region]) || (is_silent(own) && unhindered[region] > own) {
+        if elapsed >= HELD_UP || is_silent(heard[region]) || (is_silent(own) && unhindered[region] > own) {
             window.note_silence(elapsed);
         }
         window.serve();

@@ -123,12 +123,10 @@ impl Window {
         self.ping.iter_mut().for_each(|ping| ping.silence += span);
     }
 
-    /// Takes in the answer to the last ping, whose `round_trip` is `None` if the gateway was held up meanwhile. No more than
-    /// `longest_path` of that is put down to the path.
-    pub fn note_pong(&mut self, now: Instant, round_trip: Option<Duration>, longest_path: Duration) {
+    /// Takes in the answer to the last ping. No more than `longest_path` of its round trip is put down to the path.
+    pub fn note_pong(&mut self, now: Instant, round_trip: Duration, longest_path: Duration) {
         let (ahead, silence) = self.ping.take().map_or_else(Default::default, |it| (it.ahead, it.silence));
         let (since, read) = std::mem::replace(&mut self.read, (now, 0.0));
-        let Some(round_trip) = round_trip else { return };
         // A narrow link keeps bringing bytes, but a path becomes longer only by a silence. If that was missed, the window closes
         // until a ping has next to nothing ahead of it.
         self.path = round_trip.min(match self.is_limited {

@@ -175,6 +175,23 @@ fn nor_is_one_that_becomes_longer_by_degrees() {
     });
 }
 
+/// Every ping to another region then spans a pause of the gateway.
+#[test]
+fn windows_open_although_the_gateway_is_held_up_all_the_time() {
+    Rig::run(0, Shape::SMALL, async |rig| {
+        rig.nodes[..2].iter().for_each(|node| node.kill());
+        spawn_local(async {
+            loop {
+                quorate_virtual_time::hold_up(Duration::from_millis(75));
+                sleep(Duration::from_millis(25)).await;
+            }
+        });
+        let _clients = rig.offer(0, 2000.0);
+        let (first, later) = (rig.watch(0..1, 4).await, rig.watch(0..1, 2).await);
+        assert!(first.failed + later.failed == 0 && later.reads[1] <= 500, "{first:?} {later:?}");
+    });
+}
+
 #[test]
 fn a_burst_on_a_wide_link_waits_for_credit_only_for_a_moment() {
     Rig::run(0, Shape::SMALL, async |rig| {
