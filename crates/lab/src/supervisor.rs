@@ -110,7 +110,7 @@ impl Supervisor {
     pub async fn stop(&self) {
         self.announced.set(false);
         self.loads.take();
-        self.gateways.borrow().iter().for_each(|gateway| _ = gateway.signal(Signal::SIGTERM));
+        self.gateways.borrow_mut().iter_mut().for_each(|gateway| _ = gateway.signal(Signal::SIGTERM));
         self.layout.borrow().withdraw();
         self.nodes.borrow_mut().iter_mut().for_each(|node| node.end(Signal::SIGTERM));
         let all_down = async || Ok(self.list().iter().all(|node| node.pid.is_none()));
