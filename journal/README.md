@@ -31,8 +31,11 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 
 ## The protocol
 
+- [A ceiling fences an absent leader](protocol/a-ceiling-fences-an-absent-leader.md). How one closed time for a shard replaced a takeover and an empty entry for each group that is read.
 - [A census closes a shard](protocol/a-census-closes-a-shard.md). How a campaign learns that a vote below a closed time was never chosen.
+- [A group closes with its leader](protocol/a-group-closes-with-its-leader.md). Why a commit that has read another group no longer waits for the slowest region, and how floors came to be pushed.
 - [A large group that is behind](protocol/a-large-group-that-is-behind.md). Promises that blocked links, and a bound on what a lagging replica holds.
+- [A late peer gets no lease](protocol/a-late-peer-gets-no-lease.md). Why the excuses that kept leases through an overload were replaced by one comparison with the majority.
 - [A penalty that never ended](protocol/a-penalty-that-never-ended.md). A healthy reader that never got its lease back.
 - [A reserve for times that are closed early](protocol/a-reserve-for-early-times.md)
 - [A stand-in keeps nothing](protocol/a-stand-in-keeps-nothing.md). A write counts for its client's region, whichever region serves it.
@@ -175,6 +178,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Every read has a budget, and every project a share](speed/expensive-reads.md). Budgets for reads, and what one project may take of a node.
 - [Fair queues in place of shares](speed/fair-queues-in-place-of-shares.md). No project has a fixed share any more. The one that has used least goes next, and nothing is refused while a thread is free.
 - [Fifteen servers](speed/fifteen-servers.md). A twelfth of the peak, with its faults.
+- [Finding the cause of slow calls](speed/finding-the-cause-of-slow-calls.md). A trace that follows each call, and a ledger of fixed size, in place of labels on metrics.
 - [Five servers through gateways](speed/five-servers-through-gateways.md). What limits five real machines, now that one machine carries 7,000 writes a second?
 - [Large commits, long queries and HTTP/1.1, beside c64d4c4](speed/large-calls-and-http-1.md). Whether rebuilding the ordinary calls had slowed the others.
 - [Large requests give way, before they are read](speed/large-requests-give-way.md). A flood of megabytes took small writes down with it.

@@ -83,7 +83,7 @@ impl Worker {
                 .owners
                 .run(partition, move |worker, _| worker.start_long_job(partition, tenant, job));
         };
-        let shared = self.shared.clone();
+        let (shared, group) = (self.shared.clone(), job.long_apply_to());
         let run = move || {
             let began = thread_time();
             let done = (!shared.failure.has_happened()).then(|| job.run(&*shared.store));
@@ -91,6 +91,7 @@ impl Worker {
         };
         let (done, took) = self.shared.pools.long_jobs.run(run).await;
         permit.iter().for_each(|permit| permit.charge(took));
+        group.inspect(|&group| crate::costs::note_long_apply(self.options(), tenant, group, took));
         match done {
             Some(Ok(done)) => driver.tell(|host, now| host.done(now, done)),
             Some(Err(error)) => self.shared.failure.report(error),

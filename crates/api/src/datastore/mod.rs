@@ -192,6 +192,7 @@ impl Datastore {
             // Nobody may use the turns of a project that is not theirs.
             pass.map_or(Ok(()), |pass| pass.grant.check(Access::Read, Some(project)))?;
             let tenant = tenant_of(project.as_bytes());
+            quorate_trace::ledger::note_project(tenant, project);
             // Under overload many calls only wait and are refused, so none is decoded before it is admitted.
             let holds = TASK_BYTES + bytes.len().min(LARGE_CALL_BYTES);
             let request = Request::new(Class::Call, tenant).holding(holds).costing(1);

@@ -58,10 +58,12 @@ impl World {
         for node in self.awake().iter().filter(|_| self.now() < self.setup.closes_until).collect::<Vec<_>>() {
             if self.random.u8(..if self.setup.closes_often { 8 } else { 24 }) == 0 {
                 let shard = Shard(self.random.u16(..self.setup.settings.shards));
-                // Its wall clock may show anything.
-                let time = self.now()
-                    + self.random.u64(1..SECOND)
-                    + if self.setup.closes_early { FAR_AHEAD } else { 0 };
+                // Its wall clock may show anything. Floors that follow the date close the recent past unasked.
+                let time = match self.random.u64(1..SECOND) {
+                    lead if self.setup.closes_early => self.now() + lead + FAR_AHEAD,
+                    lag if self.setup.closes_the_past => self.now().saturating_sub(lag / 5) + 1,
+                    lead => self.now() + lead,
+                };
                 let is_idle = !self.setup.closes_often && self.random.bool();
                 if self.setup.closes_early
                     && let Some(survey) = self.survey(node, shard)
@@ -106,14 +108,20 @@ impl World {
 
     pub(super) fn pursue_close(&mut self, node: Node, mut close: Close) {
         let Close { shard, time, began, is_readable, is_idle } = close;
+        let step = match is_idle {
+            _ if self.setup.closes_single_groups => Host::close_to_fence,
+            true => Host::close_idly,
+            false => Host::close,
+        };
+        let outcome = self.call(node, |host, now| (step(host, now, shard, time, began), now.since(began)));
         if !is_readable
             && self.call(node, |host, now| host.close_to_fence(now, shard, time, began)) == Some(true)
         {
             close.is_readable = true;
             self.read_some_at(node, shard, time);
         }
-        let step = if is_idle { Host::close_idly } else { Host::close };
-        match self.call(node, |host, now| (step(host, now, shard, time, began), now.since(began))) {
+        match outcome {
+            (Some(true), _) if self.setup.closes_single_groups => {}
             (Some(true), _) => self.note_closed(node, shard, time),
             (Some(false), waited) if waited.as_secs() < 5 => {
                 self.schedule(node, 5 * MILLIS, Local::Close(close))
@@ -145,7 +153,7 @@ impl World {
         for group in (0..GROUPS).map(names::group).filter(|it| it.shard(shards) == shard) {
             if self.now() < self.setup.closes_until
                 && (self.oracle.leaders.contains_key(&group) || group == names::group(0))
-                && self.random.u8(..4) == 0
+                && (self.random.u8(..4) == 0 || self.setup.closes_single_groups)
             {
                 let ask = Ask::Read(Keys::ALL, Freshness::Closed(time));
                 self.request(Request { node, group, ask });

@@ -188,7 +188,10 @@ impl World {
             tick_at: Micros::MAX,
             idle_ticks: 0,
         });
-        self.call(node, |host, booted| host.set_date(booted, now));
+        let (undated, one_in) = self.setup.undated;
+        if !undated.contains(node) || !self.machine(node).lives.is_multiple_of(one_in) {
+            self.call(node, |host, booted| host.set_date(booted, now.max(1)));
+        }
         self.started(node);
     }
 
