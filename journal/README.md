@@ -130,6 +130,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [The storage engine, and what its settings are worth](storage/storage-engine.md). Why RocksDB, and how little its settings are worth.
 - [The backup's secrets](storage/the-backups-secrets.md). Each node has the key and the credentials in files of its own. The map has only the URL and the key's fingerprint.
 - [The cache gives way](storage/the-cache-gives-way.md). Half of an overloaded node's memory was the allocator's, so the node now watches what it really takes.
+- [The log is kept by age](storage/the-log-by-age.md). It has all of `history_s` while the disk has room, and an idle node fills its segments with zeros so that they can expire.
 - [The log waits for its peers](storage/the-log-waits-for-its-peers.md). The log is kept for as long as a peer is away or behind, and the disk has room.
 - [The log waits for the backup](storage/the-log-waits-for-the-backup.md). A backup that lags counts as a peer that is away. Each node reads the tally by itself, and holds its log from a position.
 - [The store in its steady state](storage/the-steady-state.md). Why a write cost more with every minute, and how much of that is left.
@@ -154,6 +155,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Metrics and the console](network/metrics-and-console.md). What is measured, and what a request pays for it.
 - [Our own HTTP/2](network/our-own-http2.md). The `h2` crate took a third of a gateway's CPU, and what replacing it gained.
 - [How a gateway routes by health](network/routing-by-health.md). Pings, and not the time of calls, tell a gateway which nodes to avoid.
+- [Send only on credit](network/send-only-on-credit.md). Each link has a window, which its pings measure. A silence tells a longer path from a narrow one (bugs 2700 and 6104).
 - [The wire between a gateway and a node](network/the-gateways-wire.md). Frames of our own reach the worker that owns a group, which gRPC cannot.
 - [The port has crates of its own](network/the-port-has-crates-of-its-own.md)
 - [A list of tokens is trusted only while a majority confirms it](network/tokens-need-a-lease.md). Three ways in which a revoked token lived on, and the one rule that ends them.
@@ -172,6 +174,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A warm read is a plain function](speed/a-warm-read-is-a-plain-function.md). A read that need not wait does without futures, whose copies topped its profile.
 - [The baseline](speed/baseline.md). The first full run, which later figures are compared with.
 - [Beside etcd and Cassandra](speed/beside-etcd-and-cassandra.md). The last whole run of the comparison, on code without gateways.
+- [Calls and votes share packets](speed/calls-and-votes-share-packets.md). Under load, a gateway's calls for one node take one link, and links write at most once in a beat (bug 6150).
 - [Commits give way first](speed/commits-give-way-first.md). What a cluster does with twice the load that its cores carry, and with the backlog afterwards.
 - [Counting the steps of a write](speed/counting-the-steps-of-a-write.md). Which steps could still be dropped, and what each gave.
 - [Every millisecond of a transaction](speed/every-millisecond-of-a-transaction.md). Nothing waits for a window at a node that has time.

@@ -792,6 +792,8 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 6052: a deleted user's keys can be listed](bug-6052-a-deleted-users-keys-can-be-listed.md)
 - [Bug 6053: emptying the trash makes every device begin again](bug-6053-emptying-the-trash-makes-devices-begin-again.md)
 - [Bug 6100: a gateway that falls behind stays down](bug-6100-a-gateway-that-falls-behind-stays-down.md)
+- [Bug 6104: a narrow link before a gateway carries only expired calls](bug-6104-a-narrow-link-before-a-gateway-carries-nothing.md)
+- [Bug 6150: each call of a large cluster has its own packets](bug-6150-each-call-of-a-large-cluster-has-its-own-packets.md)
 - [Bug 6400: a retry applies a transaction twice](bug-6400-a-retry-applies-a-transaction-twice.md)
 - [Bug 6401: a later batch leaves Ruby's transaction](bug-6401-a-later-batch-leaves-rubys-transaction.md)
 - [Bug 6402: a restore begins again after the store throttles](bug-6402-a-restore-begins-again-after-the-store-throttles.md)
