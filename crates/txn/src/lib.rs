@@ -1,7 +1,7 @@
 //! How transactions begin, commit and are settled. There is no I/O here: the caller tells the time, draws the random
 //! numbers, and sends what it is told to.
 //!
-//! A transaction's reads live at its *home*, which is one worker of one node ([`Table`], and `home.rs`). Only the home puts
+//! A transaction's reads live at its *home*, which is one worker of one node ([`Table`], and [`home`]). Only the home puts
 //! the mutations of a transaction that has read in a log, and only once. One group, the *primary*, decides the transaction:
 //! its log takes either the commit or a cancellation first. To *settle* a transaction is to send that cancellation.
 //!
@@ -20,7 +20,7 @@
 mod coordinator;
 mod echoes;
 mod handle;
-mod home;
+pub mod home;
 mod list;
 mod message;
 pub mod queue;

@@ -9,18 +9,20 @@ use quorate_call::effect::{Failure, left_in_doubt};
 use quorate_call::message::Message;
 use quorate_call::parts::commit_parts;
 use quorate_call::results::Results;
-use quorate_call::writes::{PREPAID_GROUPS, Writes, groups_beyond};
+use quorate_call::writes::{self, PREPAID_GROUPS, groups_beyond};
 use quorate_call::{MAX_INLINE_WEIGHT, errors};
-use quorate_entity::{Commit, Committed, Fingerprint, Mutation, Outcome, ReadSet};
+use quorate_entity::{Commit, Committed, Mutation, Outcome};
 use quorate_node::{Error, WRITE_LIFE};
 use quorate_protocol::{GroupId, Txn, TxnId};
 use quorate_route::FREE_GROUPS;
+use quorate_txn::home::Writes;
 use quorate_txn::spanning::Plan;
 use quorate_txn::{Fate, PATIENCE};
-use quorate_worker::{CommitRequest, in_own_task};
+use quorate_worker::{CommitRequest, in_own_task, uptime};
 use tonic::{Code, Status};
 
 use super::fence::Patience;
+use super::home::Way;
 use super::{Call, PAUSE_AFTER_REFUSAL};
 use crate::auth::Pass;
 use crate::transaction::{Handle, Open, TxnStatus, unguessable};
@@ -48,18 +50,16 @@ type Groups = BTreeMap<GroupId, (Vec<usize>, Vec<Mutation>)>;
 
 /// A commit's mutations, sorted by where they must go.
 enum Destination {
-    /// All are in this group, or there are none.
-    One(Option<GroupId>, Vec<Mutation>),
+    /// They apply as a whole.
+    Whole(Writes),
     /// Each group commits or fails on its own.
     Several(Groups),
-    /// They are of a transaction that spans groups.
-    Spanning(Plan),
 }
 
 impl Call<'_> {
     /// `size` is about how many bytes the mutations hold.
-    pub(super) async fn commit(&self, writes: Writes, size: usize) -> Result<Message, Status> {
-        let Writes { id, transactional, mut mutations, mut results } = writes;
+    pub(super) async fn commit(&self, writes: writes::Writes, size: usize) -> Result<Message, Status> {
+        let writes::Writes { id, transactional, mut mutations, mut results } = writes;
         // The commit of a transaction that is not open here sends no mutations, so it has nothing to pay for. And it
         // must never be told that it did nothing: this very call may have reached the home, and lost the answer.
         if self
@@ -94,25 +94,18 @@ impl Call<'_> {
         let (destination, mut results) = self.in_proportion(size, sorting).await;
         let sending = async {
             match (destination, self.handle) {
-                (Destination::Spanning(plan), _) => {
-                    results.add_all(Box::pin(self.commit_across(id, plan, size)).await?)
-                }
                 (Destination::Several(groups), _) => self.commit_groups(groups, &mut results).await?,
-                (Destination::One(_, mutations), Some(handle))
-                    if handle.read_only && mutations.is_empty() =>
-                {
+                (Destination::Whole(Writes::One(None, _)), None) => {}
+                (Destination::Whole(Writes::One(None, _)), Some(handle)) if handle.read_only => {
                     self.end_read_only(handle)?
                 }
-                (Destination::One(group, mutations), Some(handle)) => {
-                    results.add_all(match self.caller.errand() {
-                        Some(errand) => self.commit_on_errand(errand, handle, group, mutations, size).await?,
-                        None => self.commit_transaction(handle, group, mutations, size).await?,
-                    })
+                (Destination::Whole(writes), Some(handle)) => {
+                    results.add_all(self.commit_named(handle, writes, size).await?)
                 }
-                (Destination::One(Some(group), mutations), None) => {
-                    results.add_all(self.commit_blind(id, group, mutations).await?)
+                (Destination::Whole(writes), None) => {
+                    let committed = self.try_blind(id, writes, size).await;
+                    results.add_all(committed.map_err(|it| it.into_status(self.caller.library))?)
                 }
-                (Destination::One(None, _), None) => {}
             }
             Ok(())
         };
@@ -121,6 +114,14 @@ impl Call<'_> {
         let now = self.node.stamp();
         let reply = self.in_proportion(size, move || results.into_message(transactional, now)).await;
         reply.ok_or_else(|| errors::results_changed(self.caller.library, self.handle.is_some()))
+    }
+
+    /// Whether the call's transaction is open here, and has read more than the one group that it has `written` can check.
+    pub(super) fn has_read_beyond(&self, written: GroupId) -> bool {
+        let mut table = self.transactions.borrow_mut();
+        self.handle
+            .and_then(|it| table.touch(self.key(it), uptime()))
+            .is_some_and(|open| !open.can_be_checked_in(written))
     }
 
     /// Encodes and compresses a commit that holds about `bytes`, and sends it to its group.
@@ -134,8 +135,7 @@ impl Call<'_> {
         let (router, tenant, deadline) = (self.router.clone(), self.tenant, self.deadline);
         let (caller, pass) =
             (self.caller.clone(), self.pass.filter(|_| matches!(source, Source::SingleCall(_))).cloned());
-        let (sends, commit) = (commit.sends(), commit.in_format(router.format_of_writes()));
-        let origin = self.origin();
+        let (commit, origin) = (commit.in_format(router.format_of_writes()), self.origin());
         let sending = async move {
             let txn = if bytes > MAX_INLINE_WEIGHT {
                 let request = Request::new(Class::Prepare, tenant).holding(bytes).with(Priority::Prepaid);
@@ -166,11 +166,7 @@ impl Call<'_> {
             }
         };
         let is_large = bytes > self.router.worker().options().protocol.large_entry;
-        let outcome = if is_large { Box::pin(in_own_task(sending)).await } else { sending.await }?;
-        if sends && let Some(version) = outcome.version() {
-            self.router.deliver_later(group, version);
-        }
-        Ok(outcome)
+        if is_large { Box::pin(in_own_task(sending)).await } else { sending.await }
     }
 
     /// A read-only transaction has no effect, and all that it was shown was one state. So its commit succeeds also
@@ -185,48 +181,36 @@ impl Call<'_> {
     }
 
     /// Only the first commit of a transaction sends its mutations. Any later one asks what became of them.
-    async fn commit_transaction(
-        &self,
-        handle: Handle,
-        written: Option<GroupId>,
-        mutations: Vec<Mutation>,
-        size: usize,
-    ) -> Result<Committed, Status> {
+    async fn commit_named(&self, handle: Handle, writes: Writes, size: usize) -> Result<Committed, Status> {
+        let (fingerprint, writes) = self.in_proportion(size, move || (writes.fingerprint(), writes)).await;
+        if let Some(errand) = self.caller.errand() {
+            return errors::verdict_on(
+                fingerprint,
+                self.commit_on_errand(errand, handle, writes, size).await?,
+            );
+        }
         // A transaction stays open if the node has no confirmed time for it.
         if self.is_open(handle) {
             self.stamp().await?;
         }
-        let Some(mut open) = self.seal(handle) else {
-            let fingerprint = self.in_proportion(size, move || Fingerprint::of(&mutations)).await;
-            return errors::verdict_on(fingerprint, self.commit_again(handle, written, size).await?);
+        let outcome = match self.seal(handle) {
+            Some(open) => self.commit_transaction(Way::Direct(handle), Some(open), writes, size).await?,
+            None => Box::pin(self.commit_again(handle, writes.first_group(), size)).await?,
         };
-        let abandon = || self.transactions.borrow_mut().record(handle.id, TxnStatus::Abandoned);
-        let observed = open.take_observed();
-        let is_checked = !mutations.is_empty() || observed.is_provisional();
-        match is_checked {
-            false => self.drop_snapshot(&open),
-            true => self.take_snapshot(&open, written, &observed).await.inspect_err(|_| abandon())?,
-        }
-        let (group, source) = match written.or(open.group) {
-            Some(group) => {
-                self.pass_fence(handle, group, open.held.referral).await.inspect_err(|_| abandon())?;
-                (group, Source::AdmittedTransaction)
-            }
-            None => (self.own_fence(handle), Source::NewTransaction),
-        };
-        let now = self.stamp().await.inspect_err(|_| abandon())?;
-        let bytes = if is_checked { observed.size() + size } else { 0 };
-        match self.send(group, handle.commit(now, observed, mutations), bytes, source).await {
-            Ok(outcome) => {
-                self.learn(handle, &outcome);
-                errors::verdict(outcome)
-            }
-            Err(error) if error.may_take_effect() => Err(errors::failed(error, errors::MAY_STILL_COMMIT)),
-            Err(error) => {
-                abandon();
-                Err(errors::failed(error, "Nothing was written. Run the transaction again."))
-            }
-        }
+        errors::verdict_on(fingerprint, outcome)
+    }
+
+    /// The error of one step over several groups says nothing of the whole.
+    pub(super) async fn commit_transaction(
+        &self,
+        way: Way,
+        open: Option<Open>,
+        writes: Writes,
+        size: usize,
+    ) -> Result<Outcome, Status> {
+        let has_steps = matches!(writes, Writes::Across(_));
+        let ended = self.commit_at_home(way, open, writes, size).await;
+        ended.map_err(|it| if it.may_commit && has_steps { left_in_doubt(Some(it.error)) } else { it.error })
     }
 
     /// Closes the transaction if it is open here. It then takes no more reads, and no other commit.
@@ -234,7 +218,7 @@ impl Call<'_> {
         self.transactions.borrow_mut().seal(self.key(handle))
     }
 
-    pub(super) async fn commit_again(
+    async fn commit_again(
         &self,
         handle: Handle,
         written: Option<GroupId>,
@@ -248,14 +232,6 @@ impl Call<'_> {
         self.settle(handle, written, size, Patience::Brief).await
     }
 
-    /// The error of a commit that may have applied as a whole, whatever the `cause` says of its own step.
-    pub(super) fn in_doubt(&self, cause: Status) -> Status {
-        match self.handle {
-            Some(_) => left_in_doubt(Some(cause)),
-            None => Failure::in_doubt(cause).into_status(self.caller.library),
-        }
-    }
-
     /// A commit that read nothing. The client has no id for it, so sending it again is a second commit.
     pub(super) async fn commit_blind(
         &self,
@@ -263,25 +239,25 @@ impl Call<'_> {
         group: GroupId,
         mutations: Vec<Mutation>,
     ) -> Result<Committed, Status> {
-        self.try_blind(id, group, mutations).await.map_err(|failure| failure.into_status(self.caller.library))
+        self.try_part(id, group, mutations).await.map_err(|failure| failure.into_status(self.caller.library))
     }
 
-    async fn try_blind(
+    async fn try_part(
         &self,
         id: TxnId,
         group: GroupId,
         mutations: Vec<Mutation>,
     ) -> Result<Committed, Failure> {
-        let began = Instant::now();
-        let now = self.stamp().await.map_err(Failure::certain)?;
-        let source = Source::SingleCall(self.caller.waited + began.elapsed());
-        let bytes = mutations.iter().map(Mutation::size).sum();
-        let commit = Commit::new(id, self.node.running_time(), now, ReadSet::default(), mutations);
-        match self.send(group, commit, bytes, source).await {
+        let size = mutations.iter().map(Mutation::size).sum();
+        self.try_blind(id, Writes::One(Some(group), mutations), size).await
+    }
+
+    async fn try_blind(&self, id: TxnId, writes: Writes, size: usize) -> Result<Committed, Failure> {
+        match self.commit_at_home(Way::Single(id), None, writes, size).await {
             Ok(Outcome::Forgotten) => Err(Failure::in_doubt(errors::forgotten())),
             Ok(outcome) => errors::verdict(outcome).map_err(Failure::certain),
-            Err(error) if error.may_take_effect() => Err(Failure::in_doubt(errors::failed(error, ""))),
-            Err(error) => Err(Failure::certain(errors::failed_harmlessly(error))),
+            Err(failure) if failure.may_commit => Err(Failure::in_doubt(failure.error)),
+            Err(failure) => Err(Failure::certain(failure.error)),
         }
     }
 
@@ -298,7 +274,7 @@ impl Call<'_> {
             false => Ok(()),
         };
         let commit = async |(group, (places, mutations))| {
-            let committed = self.try_blind(TxnId(unguessable()), group, mutations).await?;
+            let committed = self.try_part(TxnId(unguessable()), group, mutations).await?;
             results.borrow_mut().add(places, committed);
             Ok(())
         };
@@ -352,10 +328,10 @@ async fn may_send_again(pass: Option<&Pass>, deadline: Instant) -> bool {
 fn sort(mutations: Vec<Mutation>, is_atomic: bool, has_read_beyond: bool) -> Destination {
     let first = mutations.first().map(|mutation| mutation.group);
     if !has_read_beyond && mutations.iter().all(|mutation| Some(mutation.group) == first) {
-        return Destination::One(first, mutations);
+        return Destination::Whole(Writes::One(first, mutations));
     }
     if is_atomic {
-        return Destination::Spanning(Plan::new(mutations));
+        return Destination::Whole(Writes::Across(Plan::new(mutations)));
     }
     let mut groups = Groups::new();
     for (place, mutation) in mutations.into_iter().enumerate() {

@@ -15,16 +15,17 @@ use quorate_call::order::{Answer, Errand, Order, misfit};
 use quorate_call::prepare::Action;
 use quorate_call::wire::Stamps;
 use quorate_call::{errors, invalid, message::splice};
-use quorate_entity::{Committed, Fingerprint, Mutation, Outcome, ReadSet, Scope, group_of, pb};
+use quorate_entity::{Outcome, Scope, group_of, pb};
 use quorate_port::Caller;
 use quorate_protocol::{GroupId, Instant, RegionId};
 use quorate_route::{Error, WriteLife};
+use quorate_txn::home::Writes;
 use quorate_txn::{Fate, Issuer, Report, Step, Ticket};
 use quorate_worker::uptime;
 use tonic::{Code, Status};
 
-use super::commit::Source;
 use super::fence::Patience;
+use super::home::Way;
 use super::read::{Unannounced, Wanted};
 use super::{Call, Datastore};
 use crate::auth::Pass;
@@ -146,66 +147,29 @@ impl Call<'_> {
         self.caller.errand().map(|errand| !matches!(errand.step, Step::Settle(_)))
     }
 
-    /// Takes the step of a commit whose mutations have `written` this group, and hold about `size` bytes.
+    /// Takes the step of a commit whose mutations hold about `size` bytes.
     pub(super) async fn commit_on_errand(
         &self,
         errand: &Errand,
         handle: Handle,
-        written: Option<GroupId>,
-        mutations: Vec<Mutation>,
-        size: usize,
-    ) -> Result<Committed, Status> {
-        let (fingerprint, mutations) =
-            self.in_proportion(size, move || (Fingerprint::of(&mutations), mutations)).await;
-        let outcome = match (&errand.step, written) {
-            (Step::Settle(root), _) => self.settle_at(errand, handle, root, size).await?,
-            (Step::Commit { primary, .. }, Some(group)) if self.group_of(primary)? != group => {
-                return Err(misfit());
-            }
-            (step, _) if written.is_none() != matches!(step, Step::Check(_)) => return Err(misfit()),
-            _ => self.send_on_errand(errand, handle, written, mutations, size).await?,
-        };
-        errors::verdict_on(fingerprint, outcome)
-    }
-
-    async fn send_on_errand(
-        &self,
-        errand: &Errand,
-        handle: Handle,
-        written: Option<GroupId>,
-        mutations: Vec<Mutation>,
+        writes: Writes,
         size: usize,
     ) -> Result<Outcome, Status> {
-        let (group, observed, source) = match errand.ticket {
-            None => (written, ReadSet::default(), Source::NewTransaction),
-            Some(_) => {
-                let Some(mut open) = self.seal(handle) else {
-                    *errand.fate.lock() = Fate::NoHome;
-                    return Err(errors::not_open());
-                };
-                if open.is_checked() && written.is_none() {
-                    *errand.fate.lock() = Fate::Committed;
-                    return Ok(Outcome::Committed(Committed::new(self.node.stamp(), Fingerprint::of(&[]))));
-                }
-                let observed = open.take_observed();
-                self.take_snapshot(&open, written, &observed).await?;
-                (open.group, observed, Source::AdmittedTransaction)
-            }
-        };
-        let group = group.ok_or_else(misfit)?;
-        let now = self.stamp().await?;
-        self.check_beginning(handle)?;
-        let bytes = observed.size() + size;
-        *errand.fate.lock() = Fate::Unknown;
-        let (fate, result) =
-            match self.send(group, handle.commit(now, observed, mutations), bytes, source).await {
-                Ok(outcome) => (Fate::of(&outcome), Ok(outcome)),
-                // The gateway goes on, and it advises the client in the end.
-                Err(error) if error.may_take_effect() => (Fate::Unknown, Err(errors::failed(error, ""))),
-                Err(error) => (Fate::Nothing, Err(errors::failed_harmlessly(error))),
-            };
-        *errand.fate.lock() = fate;
-        result
+        match (&errand.step, writes.first_group()) {
+            (Step::Settle(root), _) => return self.settle_at(errand, handle, root, size).await,
+            (Step::Commit { primary, .. }, Some(group)) if self.group_of(primary)? == group => {}
+            (Step::Part, Some(_)) | (Step::Check(_), None) => {}
+            _ => return Err(misfit()),
+        }
+        if let Writes::Across(_) = writes {
+            self.check_beginning(handle)?;
+        }
+        let open = errand.ticket.and_then(|_| self.seal(handle));
+        if errand.ticket.is_some() && open.is_none() {
+            *errand.fate.lock() = Fate::NoHome;
+            return Err(errors::not_open());
+        }
+        self.commit_transaction(Way::Gateway(handle), open, writes, size).await
     }
 
     /// Refuses a commit that would make its groups forget others' outcomes early.

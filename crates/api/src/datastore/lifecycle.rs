@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use quorate_call::errors;
 use quorate_call::options::is_read_only;
-use quorate_entity::{ReadSet, pb};
-use quorate_protocol::{GroupId, TxnId};
+use quorate_entity::pb;
+use quorate_protocol::TxnId;
 use quorate_txn::{Issuer, Terms};
 use quorate_worker::uptime;
 use tonic::Status;
@@ -72,28 +72,6 @@ impl Call<'_> {
         if let Some(snapshot) = open.held.snapshot {
             self.router.drop_snapshot(snapshot);
         }
-    }
-
-    /// The same for one that is about to write. It fails if what the transaction has read may be from a wrong copy, or is
-    /// known to have changed. A commit that is doomed thus takes no slot, and its client hears at once.
-    pub(super) async fn take_snapshot(
-        &self,
-        open: &Open,
-        written: Option<GroupId>,
-        observed: &ReadSet,
-    ) -> Result<(), Status> {
-        if written.is_some_and(|group| !open.can_be_checked_in(group)) {
-            self.drop_snapshot(open);
-            return Err(errors::aborted(
-                "the transaction has begun to read another group, or a version, during its commit",
-            ));
-        }
-        let Some(snapshot) = open.held.snapshot else { return Ok(()) };
-        if let Some(abort) = open.group.and_then(|it| self.router.worker().foresee_abort(it, observed)) {
-            self.drop_snapshot(open);
-            return errors::verdict(abort).map(drop);
-        }
-        self.router.take_snapshot(snapshot, self.deadline).await.map_err(errors::failed_harmlessly)
     }
 
     /// How the transaction ended, if this worker knows.

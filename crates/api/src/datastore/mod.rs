@@ -11,6 +11,7 @@ mod forward;
 mod gateway;
 mod given_up;
 mod global;
+mod home;
 mod ids;
 mod indexes;
 mod lifecycle;

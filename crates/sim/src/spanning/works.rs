@@ -1,14 +1,15 @@
-//! Transactions, and the nodes that run them as `api/src/datastore/spanning` does.
+//! Transactions, and the nodes that run the real `quorate_txn::home::commit` for them, as `api/src/datastore/home.rs` does.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::task::Poll;
 
 use futures_util::future::try_join_all;
-use quorate_entity::{Basis, Check, Commit, Heed, Holder, Outcome, Read};
-use quorate_protocol::{Footprint, GroupId, Slot, Tenant, Txn, TxnId};
-use quorate_txn::spanning::{self, Checked, Claim, Committer, Logs, Plan, States};
-use quorate_txn::{Fate, Reads, Seen};
+use quorate_entity::{Basis, Check, Commit, Heed, Holder, Outcome, Read, ReadSet};
+use quorate_protocol::{Footprint, GroupId, Instant, Slot, Tenant, Txn, TxnId};
+use quorate_txn::home::{self, Writes};
+use quorate_txn::spanning::{self, Checked, Claim, Committer, Failure, Logs, Plan, States};
+use quorate_txn::{Fate, Open, Reads, Seen, Table};
 
 use super::groups::{Answer, Asked, FENCE, GROUPS, Groups, Lost, Write, ask, found, id_of};
 use crate::transactions::nodes::{COUNTER, lookup, set_with_time};
@@ -72,7 +73,10 @@ pub struct Node {
 }
 
 /// A node while it runs a work's commit.
-struct Home<'a>(&'a Node, &'a Work);
+struct Home<'a>(&'a Node, &'a Work, Cell<Option<Leftover>>);
+
+/// What [`spanning::finish`] is to be given once a commit has ended.
+type Leftover = (Holder, Vec<GroupId>, Option<Option<u64>>);
 
 impl Node {
     pub async fn run(self, work: Rc<Work>) -> Result<(), Lost> {
@@ -80,8 +84,10 @@ impl Node {
         for groups in &work.lookups {
             let (earlier, renew) = (reads.claims(), |group, slot| reads.renew(group, slot));
             let Some((shown, seen)) =
-                spanning::read(&Home(&self, &work), earlier, renew, async || self.look_up(groups).await)
-                    .await?
+                spanning::read(&Home(&self, &work, Cell::default()), earlier, renew, async || {
+                    self.look_up(groups).await
+                })
+                .await?
             else {
                 return Ok(());
             };
@@ -122,35 +128,24 @@ impl Node {
     }
 
     async fn commit(&self, work: &Work) -> Result<(), Lost> {
-        let Some(mut reads) = work.sealed.borrow().clone().filter(|_| !work.writes.is_empty()) else {
+        let Some(reads) = work.sealed.borrow().clone().filter(|_| !work.writes.is_empty()) else {
             return Ok(());
         };
         let writes = work.writes.iter().map(|&group| set_with_time(group, COUNTER, work.number as i64));
         let mutations = Vec::from_iter(writes.chain(work.letters()));
-        let (home, primary) = (Home(self, work), mutations[0].group);
-        if work.writes.len() == 1 && reads.groups.iter().all(|seen| seen.group == primary) {
-            let commit = Commit::new(
-                work.id(),
-                work.begun,
-                home.stamp().await?,
-                reads.take_observed(primary),
-                mutations,
-            );
-            while home.lead_to(primary).await? {
-                match self.append("commit", primary, commit.clone().into_txn()).await? {
-                    Outcome::Blocked(holder) => _ = home.await_release(primary, holder).await?,
-                    outcome => {
-                        self.tell(work, &outcome);
-                        break;
-                    }
-                }
-            }
-            return Ok(());
-        }
-        let plan = Plan::new(mutations);
-        let (holder, others) = (plan.holder(work.id(), work.begun, Tenant::default()), plan.others());
-        let outcome = spanning::commit(&home, holder, plan, reads).await.inspect(|it| self.tell(work, it));
-        spanning::finish(self, holder, &others, outcome.ok().map(|outcome| outcome.version())).await
+        let mut table = Table::<()>::new(1);
+        let open = table.begin(work.id(), Tenant::default(), Instant(0));
+        (open.group, open.spans) = (reads.groups.first().map(|it| it.group), reads.groups.len() > 1);
+        table.observe(work.id(), reads).unwrap().unwrap();
+        let (open, first) = (table.seal(work.id()).unwrap(), mutations[0].group);
+        let writes = match work.writes.len() == 1 && open.can_be_checked_in(first) {
+            true => Writes::One(Some(first), mutations),
+            false => Writes::Across(Plan::new(mutations)),
+        };
+        let home = Home(self, work, Cell::default());
+        _ = home::commit(&home, Some(open), writes).await.inspect(|it| self.tell(work, it));
+        let Some((holder, others, known)) = home.2.take() else { return Ok(()) };
+        spanning::finish(self, holder, &others, known).await
     }
 
     pub async fn roll_back(self, work: Rc<Work>) -> Result<(), Lost> {
@@ -221,6 +216,48 @@ impl Home<'_> {
             _ => Checked::Changed,
         })
     }
+}
+
+impl home::Home for Home<'_> {
+    type Held = ();
+
+    fn name(&self) -> (TxnId, u64, Tenant) {
+        (self.1.id(), self.1.begun, Tenant::default())
+    }
+
+    fn fence(&self) -> Option<GroupId> {
+        self.1.is_direct.then(|| id_of(FENCE))
+    }
+
+    /// Only one node runs a direct caller's commit, so its word is final.
+    fn note(&self, fate: Fate) {
+        self.1.is_denied.update(|was| was || (self.1.is_direct && fate == Fate::Nothing));
+    }
+
+    async fn end_reads(&self, _: &Open<()>, _: Option<GroupId>, _: Option<&ReadSet>) -> Result<(), Lost> {
+        Ok(())
+    }
+
+    async fn get_ready(&self, _: Option<&mut Open<()>>, _: &Plan, _: &Reads) -> Result<(), Lost> {
+        Ok(())
+    }
+
+    async fn send_whole(&self, group: GroupId, commit: Commit, _: usize) -> Result<Outcome, Failure<Lost>> {
+        let in_doubt = |error| Failure { error, may_commit: true };
+        loop {
+            match self.0.append("commit", group, commit.clone().into_txn()).await.map_err(in_doubt)? {
+                Outcome::Blocked(holder) => _ = self.await_release(group, holder).await.map_err(in_doubt)?,
+                outcome => return Ok(outcome),
+            }
+        }
+    }
+
+    fn finish_later(&self, holder: Holder, others: Vec<GroupId>, known: Option<Option<u64>>) {
+        self.2.set(Some((holder, others, known)));
+    }
+
+    /// Scripts and seeds say when letters are delivered.
+    fn deliver_later(&self, _: GroupId, _: u64) {}
 }
 
 impl States for Home<'_> {

@@ -198,12 +198,14 @@ impl World {
             Step::Release(ticket) => return drop(homes.close(ticket.key(handle.id), TxnStatus::RolledBack)),
             Step::Commit { ticket: Some(ticket), .. } | Step::Check(ticket) => {
                 match homes.seal(ticket.key(handle.id)) {
-                    Some(mut open) => (group, handle.commit(STAMP, open.take_observed(), mutations)),
+                    Some(mut open) => {
+                        (group, Commit::new(handle.id, handle.begun, STAMP, open.take_observed(), mutations))
+                    }
                     None => return reply(self, Answer::of(Fate::NoHome)),
                 }
             }
             Step::Commit { ticket: None, .. } | Step::Part => {
-                (group, handle.commit(STAMP, ReadSet::default(), mutations))
+                (group, Commit::new(handle.id, handle.begun, STAMP, ReadSet::default(), mutations))
             }
             Step::Settle(root) => {
                 ((0..GROUPS).find(|&group| primary(group).root == root).unwrap(), cancellation)

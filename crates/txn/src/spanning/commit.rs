@@ -51,7 +51,7 @@ pub trait Committer: Logs + States<Error = Error<Self>> {
     async fn await_release(&self, group: GroupId, holder: Holder) -> Result<bool, Error<Self>>;
 }
 
-type Error<C> = <C as Logs>::Error;
+pub(crate) type Error<C> = <C as Logs>::Error;
 
 /// A commit's mutations, by participant.
 pub struct Plan {
@@ -72,6 +72,13 @@ pub struct Failure<E> {
     pub error: E,
     /// Whether this node has sent the decision. Otherwise the transaction commits only if another node runs the commit too.
     pub may_commit: bool,
+}
+
+impl<E> Failure<E> {
+    /// That of a commit whose decision has not been sent.
+    pub fn unsent(error: E) -> Failure<E> {
+        Failure { error, may_commit: false }
+    }
 }
 
 /// Why no decision is sent.
@@ -131,7 +138,6 @@ pub async fn commit<C: Committer>(
 ) -> Result<Outcome, Failure<Error<C>>> {
     let (run, claims) =
         (Run { home, holder, primarys_lock: OnceCell::new(), patience: Patience::default() }, reads.claims());
-    let unsent = |error| Failure { error, may_commit: false };
     let starved = || Outcome::Aborted { why: "other transactions have kept one of its groups locked".into() };
     let prepared = run.patience.bound(home, pin!(run.prepare(plan, reads, &claims))).await;
     match prepared.unwrap_or_else(|| Err(Stop::Refused(starved()))) {
@@ -139,8 +145,8 @@ pub async fn commit<C: Committer>(
             .send_for_client(holder.primary, decision)
             .await
             .map_err(|error| Failure { error, may_commit: true }),
-        Err(Stop::Refused(refusal)) => run.refuse(refusal, &claims).await.map_err(unsent),
-        Err(Stop::Failed(error)) => Err(unsent(error)),
+        Err(Stop::Refused(refusal)) => run.refuse(refusal, &claims).await.map_err(Failure::unsent),
+        Err(Stop::Failed(error)) => Err(Failure::unsent(error)),
     }
 }
 

@@ -17,7 +17,8 @@ mod patience;
 mod read;
 mod settle;
 
-pub use commit::{Committer, Failure, Plan, commit};
+pub use commit::{Committer, Failure, Plan};
+pub(crate) use commit::{Error, commit};
 use quorate_entity::{Basis, Heed, Holder, Invalid, Outcome};
 use quorate_protocol::{Footprint, GroupId, NodeId, Slot, Txn};
 pub use read::read;

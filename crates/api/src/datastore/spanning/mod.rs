@@ -1,6 +1,5 @@
 //! A node's side of transactions over several groups. [`quorate_txn::spanning`] takes every decision, and this connects it to the cluster.
 
-mod commit;
 mod read;
 
 use std::rc::Rc;
@@ -15,7 +14,7 @@ use quorate_worker::{Consistency, ReadRequest, SnapshotId, SnapshotUse};
 use super::Call;
 
 /// A read or a commit that rivals have held up for this long is aborted.
-const PATIENCE: Duration = Duration::from_secs(3);
+pub(super) const PATIENCE: Duration = Duration::from_secs(3);
 
 /// What replicas keep for a transaction's reads. Dropping it lets all of that go.
 pub struct Kept {
@@ -29,6 +28,11 @@ pub struct Kept {
 impl Kept {
     fn new(router: &Rc<Router>) -> Kept {
         Kept { router: router.clone(), snapshots: Vec::new(), guards: Vec::new() }
+    }
+
+    /// Hands the snapshots over to a commit.
+    pub(super) fn take_snapshots(&mut self) -> impl Iterator<Item = SnapshotId> {
+        self.snapshots.drain(..).map(|(_, snapshot)| snapshot)
     }
 
     /// Takes over what it needs of what has been kept for a later read.
@@ -53,7 +57,7 @@ impl Drop for Kept {
 }
 
 impl Call<'_> {
-    async fn check_claim(
+    pub(super) async fn check_claim(
         &self,
         claim: &Claim,
         heed: Heed,

@@ -1,9 +1,12 @@
 //! The steps of a transaction at its home, which are the same for both ways in.
 //!
 //! [`Table::begin`] opens it, under its id or a [`Ticket`](crate::Ticket)'s key. Each read is [aimed](Table::aim), made,
-//! and then [observed](Table::observe) before anybody sees it. [`Table::seal`] closes it for its one commit.
+//! and then [observed](Table::observe) before anybody sees it. [`Table::seal`] closes it for its one [`commit`].
 
-use quorate_entity::{Commit, Mutation, ReadSet};
+mod commit;
+
+pub use commit::{Home, Writes, commit};
+use quorate_entity::ReadSet;
 use quorate_protocol::{GroupId, Instant, TxnId};
 
 use crate::{Handle, Open, Table, TxnStatus};
@@ -52,14 +55,6 @@ impl<H> Open<H> {
 }
 
 impl Handle {
-    /// The transaction's commit, with the stamp `now`. Every copy has the same id and beginning, whichever node makes it.
-    pub fn commit(self, now: u64, observed: ReadSet, mutations: Vec<Mutation>) -> Commit {
-        // Reads of one current state need no check, unless something is written because of them.
-        let observed =
-            if mutations.is_empty() && !observed.is_provisional() { ReadSet::default() } else { observed };
-        Commit::new(self.id, self.begun, now, observed, mutations)
-    }
-
     /// Whether its commit must be refused at this `running_time`, because it would make its group forget others' outcomes early.
     pub fn is_from_the_future(self, running_time: u64) -> bool {
         self.begun > running_time.saturating_add(MAX_LEAD)
