@@ -15,6 +15,7 @@ import (
 var banks = []class{
 	{name: history.Bank, branches: 6, share: 0.09, rate: 8, writes: 0.45, strangers: 0.3, moves: 0.01, retire: 0.7, logged: true, inFlight: 40, inDoubt: maxWrites},
 	{name: "hot-" + history.Bank, branches: 3, share: 0.03, rate: 20, writes: 0.5, strangers: 1, retire: 1, logged: true, inFlight: 60, inDoubt: maxWrites},
+	{name: "hub-" + history.Bank, branches: 16, hasHub: true, share: 0.03, rate: 20, writes: 0.7, strangers: 1, retire: 1, logged: true, inFlight: 60, inDoubt: maxWrites},
 	{name: "wide-" + history.Bank, branches: 25, share: 0.03, rate: 8, writes: 0.45, strangers: 0.3, retire: 0.7, logged: true, inFlight: 20, inDoubt: maxWrites},
 }
 
@@ -141,7 +142,11 @@ func (a action) someBranches(least int) []string {
 	if a.chance(0.08) {
 		return branches
 	}
-	return branches[:least+a.random.IntN(2)]
+	some := branches[:least+a.random.IntN(2)]
+	if hub := a.group.branches()[0]; a.group.class.hasHub && !slices.Contains(some, hub) && a.chance(0.9) {
+		some[a.random.IntN(len(some))] = hub
+	}
+	return some
 }
 
 func (a action) shuffled(names []string) []string {

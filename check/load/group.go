@@ -17,6 +17,8 @@ type class struct {
 	name string
 	// branches is how many entity groups it has, if it is a bank.
 	branches int
+	// hasHub makes most of a bank's transactions use its first branch, which is then busy enough to decide them without a lock.
+	hasHub bool
 	// share is the class's part of all traffic, and rate one group's actions a second.
 	share, rate float64
 	// writes is the part of its actions that write.

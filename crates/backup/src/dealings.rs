@@ -15,16 +15,21 @@ pub fn partners_since(backup: &Backup, group: GroupId, time: u64) -> Result<BTre
     let shard = group.shard(backup.label().shards);
     let end = backup.bucket.list(&increment::folder(shard))?.into_keys().next_back().unwrap_or(1);
     let (mut partners, mut locks, mut decided) = (BTreeSet::new(), BTreeMap::<TxnId, _>::new(), Vec::new());
+    let mut finished = Vec::new();
     let stretch = Stretch::find(backup, shard, end, Some([u64::MAX, time]), &|it| it == group)?;
     stretch.read_pieces(backup, &mut |groups| {
         for (_, piece) in groups.into_values().flatten() {
-            let Some(Piece::Run { entries, .. }) = piece else { continue };
-            for txn in entries.iter().flat_map(|entry| entry.txns.iter()) {
+            let Some(Piece::Run { first, entries, .. }) = piece else { continue };
+            let slots = entries.iter().zip(first.0..);
+            for (txn, slot) in slots.flat_map(|(entry, slot)| entry.txns.iter().map(move |txn| (txn, slot))) {
                 let is_later = shared_version(txn) > Some(time);
                 match dealing(txn) {
                     Some(Dealing::Locks(id, others)) => drop(locks.insert(id, others)),
                     Some(Dealing::Decides) if is_later => decided.push(txn.id),
-                    Some(Dealing::With(others)) if is_later => partners.extend(others),
+                    Some(Dealing::With(others) | Dealing::Finishes(others)) if is_later => {
+                        partners.extend(others)
+                    }
+                    Some(Dealing::Finishes(others)) => finished.push((slot, others)),
                     _ => {}
                 }
             }
@@ -32,6 +37,13 @@ pub fn partners_since(backup: &Backup, group: GroupId, time: u64) -> Result<BTre
         Ok(())
     })?;
     partners.extend(decided.iter().filter_map(|id| locks.get(id)).flatten());
+    // A Finish names only its least version. So it is later if the group's state at that time lacks its slot.
+    if !finished.is_empty() {
+        let last =
+            Stretch::find(backup, shard, end, Some([time; 2]), &|it| it == group)?.last_slot(backup)?;
+        partners
+            .extend(finished.into_iter().filter(|&(slot, _)| slot > last.0).flat_map(|(_, others)| others));
+    }
     partners.remove(&group);
     Ok(partners)
 }

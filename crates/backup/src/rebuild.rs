@@ -130,6 +130,11 @@ impl Rebuild {
         Ok(())
     }
 
+    /// The last slot that has been executed whole.
+    pub fn last_slot(&self) -> Slot {
+        self.state.as_ref().map_or(Slot(0), |state| state.position().0)
+    }
+
     /// The group, unless nobody had written it by that time.
     pub fn finish(self) -> Result<Option<Restored>, Flaw> {
         let unusable = |what: &str| Flaw::Wrong(format!("has group {}, but {what}", self.group));

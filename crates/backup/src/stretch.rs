@@ -190,6 +190,18 @@ impl Stretch {
         })
     }
 
+    /// For a stretch of one group, the last slot that its state has whole.
+    pub fn last_slot(&self, backup: &Backup) -> Result<quorate_protocol::Slot> {
+        let mut last = Default::default();
+        self.read_pieces(backup, &mut |complete| {
+            for (group, pieces) in complete {
+                last = self.rebuild_one(backup, group, pieces)?.last_slot();
+            }
+            Ok(())
+        })?;
+        Ok(last)
+    }
+
     /// Each group's tip, with the hash of its log up to there. It executes nothing, and holds only a few blocks at a time.
     pub fn log_digests(&self, backup: &Backup) -> Result<BTreeMap<GroupId, (Tip, u64)>> {
         // A listing without a tip stands only for the rows of an image.

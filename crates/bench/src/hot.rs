@@ -16,11 +16,15 @@ const HOME: Region = Region::EuEast;
 const SLOT_MICROS: i64 = 15 * 60 * 1_000_000;
 /// The events that a read asks for: the last acknowledged, and those that may be in flight.
 const AGENDA: i64 = 20;
+const TRIES_OF_A_BOOKING: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Style {
     /// Read the root, look for a clash, insert an event. No two want the same time.
     Events,
+    /// The same, and in that transaction also put the event in a guest's own group, and count it. Every other booking has the
+    /// guest's mutation first. Each is tried three times, as by Go's client.
+    Bookings,
     /// Insert an event, with no read.
     Inserts,
     /// Add one to a counter, with no read.
@@ -97,7 +101,9 @@ impl Calendar {
     async fn perform(&self, due: Due, measure: Measure, origin: Region) {
         let mut session = self.worker.session(origin, 0, due);
         let outcome = match (measure, self.style) {
-            (Measure::HotRead, Style::Events | Style::Inserts) => self.read_agenda(&mut session).await,
+            (Measure::HotRead, Style::Events | Style::Bookings | Style::Inserts) => {
+                self.read_agenda(&mut session).await
+            }
             (Measure::HotRead, _) => self.read_counter(&mut session).await,
             _ => self.write(&mut session).await,
         };
@@ -116,6 +122,15 @@ impl Calendar {
         let (number, least) = (self.known.borrow().statuses.len(), self.least());
         let outcome = match self.style {
             Style::Events => session.transact(async |session| self.book(session, number as i64).await).await,
+            Style::Bookings => {
+                let mut outcome = self.book(session, number as i64).await;
+                for _ in 1..TRIES_OF_A_BOOKING {
+                    if outcome.as_ref().is_err_and(|why| why.code() == Code::Aborted) {
+                        outcome = self.book(session, number as i64).await;
+                    }
+                }
+                outcome
+            }
             Style::Inserts => {
                 session.resends = false;
                 session.put(vec![self.new_event(number as i64)]).await.map(|_| number as i64)
@@ -126,7 +141,7 @@ impl Calendar {
             }
         };
         if let Ok(reached) = outcome
-            && !matches!(self.style, Style::Events | Style::Inserts)
+            && !matches!(self.style, Style::Events | Style::Bookings | Style::Inserts)
         {
             self.check_count(least + 1, reached);
         }
@@ -155,7 +170,47 @@ impl Calendar {
                 "the time of event {number} is taken, though its only writer has not committed"
             ));
         }
-        session.commit(transaction, vec![self.new_event(number)]).await.map(|_| number)
+        let mut mutations = vec![self.new_event(number)];
+        if self.style == Style::Bookings {
+            mutations.push(request::increment(self.tally(), &["count"]));
+            let invitation = entity(self.guest(number), [("start", start(number))]);
+            mutations.insert(if number % 2 == 0 { 0 } else { mutations.len() }, request::upsert(invitation));
+        }
+        session.commit(transaction, mutations).await.map(|_| number)
+    }
+
+    fn tally(&self) -> pb::Key {
+        request::child(self.root.clone(), "Tally", 1)
+    }
+
+    fn guest(&self, number: i64) -> pb::Key {
+        request::root(&format!("guests-{}", self.worker.clock.unix_start.as_micros()), "Guest", number)
+    }
+
+    /// The calendar has these events. Its tally must count them, and just their guests must have been invited.
+    async fn audit_guests(
+        &self,
+        session: &mut Session<'_>,
+        events: &rustc_hash::FxHashSet<i64>,
+    ) -> Result<()> {
+        let (numbers, mut invited) =
+            (Vec::from_iter(1..=self.known.borrow().statuses.len() as i64), Vec::new());
+        for some in numbers.chunks(200) {
+            let found = session
+                .lookup(Vec::from_iter(some.iter().map(|&it| self.guest(it))), Reading::Current)
+                .await?;
+            invited.extend(found.rows().map(|row| row.root));
+        }
+        let tally = session.lookup(vec![self.tally()], Reading::Current).await?;
+        let counted = tally.rows().next().map_or(0, |row| row.integer("count")) as usize;
+        if [counted, invited.len()] != [events.len(); 2] || !invited.iter().all(|it| events.contains(it)) {
+            self.wrong(format!(
+                "it has {} events, a tally of {counted}, and {} guests",
+                events.len(),
+                invited.len()
+            ));
+        }
+        Ok(())
     }
 
     fn new_event(&self, number: i64) -> pb::Mutation {
@@ -211,7 +266,7 @@ impl Calendar {
 
     async fn audit(&self) -> Result<()> {
         let mut session = self.worker.patient_session(Region::UsEast);
-        if !matches!(self.style, Style::Events | Style::Inserts) {
+        if !matches!(self.style, Style::Events | Style::Bookings | Style::Inserts) {
             self.worker.record.borrow_mut().audited += 1;
             return Ok(self.read_counter(&mut session).await?);
         }
@@ -220,6 +275,9 @@ impl Calendar {
         let transaction = session.begin_read_only().await?;
         session.scan(all, Reading::Within(transaction.clone()), |event| _ = present.insert(event.id)).await?;
         session.commit(transaction, Vec::new()).await?;
+        if self.style == Style::Bookings {
+            self.audit_guests(&mut session, &present).await?;
+        }
         for (number, status) in (1..).zip(&self.known.borrow().statuses) {
             match (status, present.contains(&number)) {
                 (TxnStatus::Committed, false) => {

@@ -99,7 +99,8 @@ pub use meter::{Meter, Pauses, Signal, Stopped};
 pub use query::{Batch, Continuation, CursorNote, Explain, Habits, Overlap, Rest, global, with_metrics};
 pub use queue::{Backlog, OutboxPage, Parcel, Position};
 pub use read::{
-    Period, Read, Reply, Unanswered, compare_evaluations, evaluate_once, read, read_metered, shared_of,
+    Bustle, Period, Read, Reply, Unanswered, compare_evaluations, evaluate_once, read, read_metered,
+    shared_of,
 };
 pub use read_set::ReadSet;
 pub use restored::{founding_head, is_of_queue, version_of};
@@ -108,7 +109,7 @@ pub use stored::{keys_of, root_of};
 pub use validate::validate_row;
 pub use value::timestamp;
 pub use write::{
-    Applied, Commit, Committed, Dealing, Fingerprint, Format, Holder, Intent, Mutation, NEEDS_UPGRADE,
-    NOT_EMPTY, Observer, Outcome, Overlay, Record, Window, apply, apply_observed, dealing, erased_at,
-    is_sealed, later_format, proposed_entities, seal, shared_version, unseal,
+    Applied, Commit, Committed, Dealing, Fingerprint, Finish, Format, Holder, Intent, Mutation,
+    NEEDS_UPGRADE, NOT_EMPTY, Observer, Outcome, Overlay, Record, Window, apply, apply_observed, dealing,
+    erased_at, is_sealed, later_format, proposed_entities, seal, shared_version, unseal,
 };

@@ -1,5 +1,6 @@
 //! A read of one group, as it is checked and handed on. `evaluate.rs` makes its [`Reply`].
 
+mod bustle;
 mod evaluate;
 mod period;
 mod reply;
@@ -13,6 +14,7 @@ use quorate_protocol::{Footprint, GroupId, Tenant};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub use self::bustle::Bustle;
 pub use self::evaluate::{Unanswered, compare_evaluations, evaluate_once, read, read_metered};
 pub use self::period::Period;
 pub use self::reply::Reply;
@@ -72,6 +74,8 @@ enum Request {
     Underway(Box<Underway>),
     /// Since version 14.
     LastSharedCommit,
+    /// Since version 14. It has the running time.
+    Bustle(u64),
 }
 
 impl Read {
@@ -164,7 +168,8 @@ impl Read {
             | Request::Check(_)
             | Request::Outbox(_)
             | Request::Underway(_)
-            | Request::LastSharedCommit => {}
+            | Request::LastSharedCommit
+            | Request::Bustle(_) => {}
         }
         self.checksum ^= codec::checksum(&self.request);
         self
@@ -376,9 +381,11 @@ impl Read {
             Request::Lookup(keys, _) => {
                 Footprint::of(keys.iter().map(|sought| layout::footprint(sought.row)))
             }
-            Request::Scan(_) | Request::Outbox(_) | Request::Underway(_) | Request::LastSharedCommit => {
-                Footprint::Everything
-            }
+            Request::Scan(_)
+            | Request::Outbox(_)
+            | Request::Underway(_)
+            | Request::LastSharedCommit
+            | Request::Bustle(_) => Footprint::Everything,
             Request::Check(check) => check.reads.clone(),
             Request::Listing(listing) => of_query(&listing.query),
             Request::Aggregation(aggregation) => of_query(&aggregation.over.query),
@@ -425,7 +432,8 @@ impl Read {
             | Request::Check(_)
             | Request::Outbox(_)
             | Request::Underway(_)
-            | Request::LastSharedCommit => None,
+            | Request::LastSharedCommit
+            | Request::Bustle(_) => None,
             Request::Listing(listing) => listing.explain.is_none().then_some((&listing.query, true)),
             Request::Aggregation(it) => it.over.explain.is_none().then_some((&it.over.query, false)),
         }
@@ -440,7 +448,7 @@ impl Read {
             }
             Request::Scan(scan) => scan.encoded_len(),
             Request::Outbox(first) => size_of_val(first),
-            Request::LastSharedCommit => 0,
+            Request::LastSharedCommit | Request::Bustle(_) => 0,
             Request::Underway(it) => postcard::experimental::serialized_size(it).unwrap_or(0),
             Request::Check(check) => postcard::experimental::serialized_size(check).unwrap_or(0),
             Request::Listing(listing) => listing.size(),

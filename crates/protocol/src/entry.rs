@@ -26,9 +26,16 @@ impl TxnId {
         self
     }
 
-    /// Whether it is the id of that transaction, or of one of its steps.
+    /// The id under which this group decides the transaction, if another group has referred it there.
+    #[must_use]
+    pub fn referred_to(mut self, group: crate::GroupId) -> TxnId {
+        (1..8).for_each(|place| self.0[place] ^= group.0[place]);
+        self
+    }
+
+    /// Whether it is an id of that transaction, or of one of its steps.
     pub fn belongs_to(self, txn: TxnId) -> bool {
-        self.0[1..] == txn.0[1..]
+        self.0[8..] == txn.0[8..]
     }
 }
 

@@ -1,6 +1,6 @@
 //! Transactions over several groups keep their promises, and each of their rules is needed for that.
 
-use quorate_sim::spanning::{Reached, SpanRule, run_script, run_seed};
+use quorate_sim::spanning::{Reached, SpanRule, run_script, run_seed, run_seed_with_finishes};
 
 /// A script, and the harm that comes of it without the rule. `sim/src/spanning/mod.rs` has the commands.
 fn trap(rule: SpanRule) -> (&'static str, &'static str) {
@@ -44,6 +44,27 @@ fn trap(rule: SpanRule) -> (&'static str, &'static str) {
         SpanRule::CutsWaitForIntents => {
             ("begin T wab; run T but resolve; cut C; run C", "has gained a write")
         }
+        SpanRule::FinishIsRecalled => ("idle; begin T wab; run T but finish; rollback T", DENIED),
+        SpanRule::FinishIsAboveItsLocks => ("idle; begin U wb; run U; begin T wab", "several versions"),
+        SpanRule::ReadGroupsAreLocked => {
+            ("busy b; begin T ra wb; run T but finish; idle; begin U rb wa; run U", ORDER)
+        }
+        SpanRule::SentFinishLeavesDoubt => {
+            ("idle; begin T wab direct; run T but finish; delay T; run T but cancel", DENIED)
+        }
+        SpanRule::BlockedCancellationIsRepeated => (
+            "idle; begin U wca; run U but finish; begin T wab; run T but finish; again T V; run V but finish; settle b later; \
+             run U but resolve; merge T; run - but cancel; run U; run V",
+            PART,
+        ),
+        SpanRule::ListedGroupRefersFirst => ("busy b; begin T wab; run T but refer; rollback T", DENIED),
+        SpanRule::ReferralChangesTheId => {
+            ("idle; begin T wabc; run T but lock b; crash T; busy b; again T U; run U", PART)
+        }
+        SpanRule::ReferralMeetsThePrimarysLock => {
+            ("begin T wab; run T but decide; busy b; again T U; step U; run T; run U", PART)
+        }
+        SpanRule::OnlyTheirPrimaryResolves => ("idle; begin T wab; busy b; again T U; run U; run T", PART),
     }
 }
 
@@ -152,10 +173,68 @@ fn transactions_over_several_groups_keep_their_promises() {
 }
 
 #[test]
+fn transactions_that_their_busiest_group_decides_keep_their_promises() {
+    let reached = Reached::from_iter(seeds().flat_map(|seed| run_seed_with_finishes(seed).unwrap()));
+    println!("{reached:#?}");
+    for rare in [
+        "cancel hears Referred",
+        "finish hears Aborted",
+        "finish hears Blocked",
+        "finish hears Cancelled",
+        "finish hears Committed",
+        "finish hears Referred",
+        "inquire hears Cancelled",
+        "inquire hears Done",
+        "refer hears Cancelled",
+        "refer hears Committed",
+    ] {
+        assert!(reached.contains(rare), "no seed has reached this: {rare}");
+    }
+}
+
+/// Bug 6051. Neither waits for the other, whichever mutation comes first, and whoever has sent the commit.
+#[test]
+fn a_busy_group_is_never_locked() {
+    for [first, second] in [["wab", "wac"], ["wba", "wca"], ["wba direct", "wca direct"], ["rb wa", "rc wa"]]
+    {
+        let script = format!("busy a; begin T {first}; run T but finish; begin U {second}; run U; tire U");
+        let reached = run_script(&script).unwrap();
+        assert!(reached.contains("T commits") && reached.contains("U commits"), "{script}");
+        assert!(
+            !reached.iter().any(|it| it.contains("Blocked") || it.contains("meets an intent")),
+            "{script}"
+        );
+    }
+}
+
+/// Bug 2220, for transactions that each lock the other's primary.
+#[test]
+fn of_two_rivals_that_take_a_finish_the_older_commits() {
+    let script = "idle; begin T wab; begin U wba; run T but finish; run U; run T but resolve; lose U; run U";
+    assert!(run_script(script).unwrap().contains("T commits"));
+    let script = "idle; begin T wabc; begin U wdbc; run T but lock c; run U; run T but finish; lose U; run U";
+    assert!(run_script(script).unwrap().contains("T commits"));
+}
+
+#[test]
+fn a_transaction_whose_home_dies_around_its_finish_is_whole_and_frees_its_groups() {
+    for step in ["refer", "lock a", "lock d", "finish", "resolve", "resolve a", "clear"] {
+        for (way, wait) in [("", ""), ("direct", ""), ("", "forget a; forget b; forget c;")] {
+            let script = format!(
+                "busy b; begin T rd wabc {way}; run T but {step}; crash T; {wait} rollback T; \
+                 begin U wabcd; run U; lose U; run U; lose U; run U; lose U; run U"
+            );
+            run_script(&script).unwrap();
+        }
+    }
+}
+
+#[test]
 fn the_seeds_notice_when_a_rule_is_broken() {
     for &rule in SpanRule::ALL {
         SpanRule::switch_off(Some(rule));
-        let failure = (0..5000).find_map(|seed| run_seed(seed).err());
+        let failure =
+            (0..5000).find_map(|seed| run_seed(seed).and_then(|_| run_seed_with_finishes(seed)).err());
         println!("without {rule:?}: {failure:?}");
         assert!(failure.is_some(), "no seed fails without {rule:?}");
     }

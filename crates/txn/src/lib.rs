@@ -7,8 +7,9 @@
 //!
 //! So whoever settles must know the primary. There are two ways in:
 //!
-//! - A gateway's [`Coordinator`] writes the primary in its [`CommitList`] before it sends the commit. It gives commits
-//!   without an id one too, and [`Echoes`] keeps a client's own copies of those from applying after a crash.
+//! - A gateway's [`Coordinator`] writes the first mutation's group in its [`CommitList`] before it sends the commit. That group
+//!   is the primary, or refers to it. The gateway gives commits without an id one too,
+//!   and [`Echoes`] keeps a client's own copies of those from applying after a crash.
 //! - For a client that calls a node directly, the home records the primary in a second log (`api/src/datastore/fence.rs`).
 //!
 //! A transaction over several groups ends in the same way, after its home has locked the groups that it writes ([`spanning`]).

@@ -20,6 +20,7 @@ use quorate_call::errors;
 use quorate_entity::{Commit, Outcome};
 use quorate_node::{Error, STOPPED};
 use quorate_protocol::{GroupId, NodeId, Txn};
+use quorate_txn::spanning::settle_listed;
 use quorate_txn::{Fate, Issuer};
 use quorate_worker::CommitRequest;
 use tokio_util::task::AbortOnDropHandle;
@@ -147,7 +148,7 @@ impl Call<'_> {
         let Issuer::Node { home, .. } = handle.issuer else {
             // Only its gateway knows its primary. So a cancellation in the group that this call writes proves nothing.
             let group = written.ok_or_else(errors::of_another_gateway)?;
-            let outcome = self.cancel(handle, group, results, patience).await?;
+            let outcome = self.cancel_listed(handle, group, results, patience).await?;
             return Some(outcome)
                 .filter(|it| Fate::of(it) == Fate::Committed)
                 .ok_or_else(errors::of_another_gateway);
@@ -172,8 +173,20 @@ impl Call<'_> {
         Ok(outcome)
     }
 
+    /// Asks the group that a gateway has listed about its transaction, and then the primary if that group refers to one.
+    pub(super) async fn cancel_listed(
+        &self,
+        handle: Handle,
+        listed: GroupId,
+        results: usize,
+        patience: Patience,
+    ) -> Result<Outcome, Status> {
+        let cancel = async |group, id| self.cancel(Handle { id, ..handle }, group, results, patience).await;
+        settle_listed(listed, handle.id, cancel).await
+    }
+
     /// Asks one group's log about a transaction. If that log has not seen it, it never will take it.
-    pub(super) async fn cancel(
+    async fn cancel(
         &self,
         handle: Handle,
         group: GroupId,

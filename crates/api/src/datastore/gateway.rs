@@ -1,7 +1,7 @@
 //! A node's side of the calls that come from a gateway.
 //!
 //! Each is a client's own request, which is admitted and checked as any other, and a [`Step`] that says what to do with it.
-//! The gateway knows which group decides its transaction, so no step sends a referral. It has only a client's rights, and
+//! The gateway knows where its transaction is settled, so no step needs a fence. It has only a client's rights, and
 //! whatever it lies about can harm only the groups that its token may write.
 
 use std::rc::Rc;
@@ -192,7 +192,7 @@ impl Call<'_> {
     ) -> Result<Outcome, Status> {
         let group = self.group_of(root)?;
         *errand.fate.lock() = Fate::Unknown;
-        let outcome = self.cancel(handle, group, results, Patience::Brief).await?;
+        let outcome = self.cancel_listed(handle, group, results, Patience::Brief).await?;
         *errand.fate.lock() = Fate::of(&outcome);
         Ok(outcome)
     }

@@ -1,11 +1,11 @@
 //! A node's side of [`quorate_txn::home::commit`], which takes every decision. This connects it to the cluster.
 
 use std::cell::Cell;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures_util::future::{try_join, try_join_all};
 use quorate_call::errors;
-use quorate_entity::{Check, Commit, Heed, Holder, Outcome, Read, ReadSet};
+use quorate_entity::{Bustle, Check, Commit, Format, Heed, Holder, Outcome, Read, ReadSet};
 use quorate_node::Error;
 use quorate_protocol::{GroupId, Tenant, Txn, TxnId};
 use quorate_route::{FREE_GROUPS, WRITE_LIFE};
@@ -19,6 +19,8 @@ use super::Call;
 use super::commit::Source;
 use crate::transaction::{Handle, Held, Open, Referral, TxnStatus};
 
+/// A copy in the node's own region answers sooner, even under load.
+const MAX_WAIT_FOR_BUSTLE: Duration = Duration::from_millis(200);
 const RUN_AGAIN: &str = "Nothing was written. Run the transaction again.";
 
 /// Who has asked for a commit.
@@ -237,6 +239,25 @@ impl Committer for Home<'_> {
             .map_err(|error| self.failed(error))
     }
 
+    /// A single region's backup closes no times, and relies on every participant's intent. Its locks last only milliseconds.
+    fn may_finish(&self) -> bool {
+        self.call.router.format_of_writes() >= Format::Six && self.call.router.keeps_times_closed()
+    }
+
+    async fn bustle(&self, group: GroupId) -> Bustle {
+        let Call { router, node, tenant, .. } = *self.call;
+        let read = Read::bustle(tenant, group, node.running_time());
+        let request = ReadRequest::new(group, Consistency::Snapshot, SnapshotUse::None, read);
+        match tokio::time::timeout(MAX_WAIT_FOR_BUSTLE, router.read(request, self.end.get())).await {
+            Ok(Ok((reply, _))) => reply.bustle(),
+            _ => Bustle::default(),
+        }
+    }
+
+    fn is_listed(&self) -> bool {
+        matches!(self.way, Way::Gateway(_))
+    }
+
     async fn pack(&self, group: GroupId, step: Commit) -> Result<Txn, Status> {
         let step = step.in_format(self.call.router.format_of_writes());
         // Many small steps would hold up the worker as one large one does.
@@ -256,7 +277,7 @@ impl Committer for Home<'_> {
         sending.await.map_err(|error| self.failed(error))
     }
 
-    /// A gateway has listed the primary. A direct caller's fence names the group that was read first, which then names the primary.
+    /// A gateway has listed a group itself. A direct caller's fence names the group that was read first, which then names the primary.
     async fn lead_to(&self, primary: GroupId) -> Result<bool, Status> {
         let Way::Direct(handle) = self.way else { return Ok(true) };
         let first = self.first.unwrap_or(primary);

@@ -48,6 +48,8 @@ enum Scenario {
     Events,
     /// 5,000 such transactions a second
     Busy,
+    /// 80 such transactions a second, each of which also writes a guest's group and increments one counter
+    Bookings,
     /// 80 inserts a second, with no reads
     Inserts,
     /// 5,000 increments a second of one counter
@@ -86,6 +88,7 @@ impl Options {
                 self.steady(site, Style::Events, Phase { hot_reads: 200.0, ..self.load(80.0) }, report).await
             }
             Scenario::Busy => self.steady(site, Style::Events, self.load(5000.0), report).await,
+            Scenario::Bookings => self.steady(site, Style::Bookings, self.load(80.0), report).await,
             Scenario::Inserts => self.steady(site, Style::Inserts, self.load(80.0), report).await,
             Scenario::Counter => self.steady(site, Style::Increments, self.load(5000.0), report).await,
             Scenario::Contended => self.contended(site, report).await,
@@ -109,6 +112,7 @@ impl Options {
     async fn steady(&self, site: &Site, style: Style, load: Phase, report: &mut Report) -> Result<()> {
         let what = match style {
             Style::Events => "events",
+            Style::Bookings => "bookings",
             Style::Inserts => "inserts",
             Style::Increments => "increments",
             Style::Contended => "conflicting writes",

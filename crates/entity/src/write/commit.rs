@@ -4,7 +4,7 @@ use quorate_protocol::rules::QueueRule;
 use quorate_protocol::{Footprint, GroupId, Tenant, Txn, TxnId};
 use serde::{Deserialize, Serialize};
 
-use super::intent::{Holder, Phase};
+use super::intent::{Finish, Holder, Phase};
 use super::mutation::{Change, Fingerprint, Mutation};
 use super::packing::{pack, seal, unpack, unseal};
 use crate::{Committed, Position, ReadSet, codec, layout};
@@ -133,6 +133,20 @@ impl Commit {
     ) -> Commit {
         Commit::new(holder.lock_id(), holder.begun, now, read_set, mutations)
             .in_phase(Phase::Lock { holder, others })
+    }
+
+    /// Commits such a transaction in a primary that it has not locked, unless a cancellation comes first. All other groups that it
+    /// has read or written must be locked.
+    pub fn finish(finish: Finish, now: u64, read_set: ReadSet, mutations: Vec<Mutation>) -> Commit {
+        let Holder { txn, begun, .. } = finish.holder;
+        Commit::new(txn, begun, now, read_set, mutations)
+            .in_phase(Phase::Finish(finish))
+            .in_format(Format::Six)
+    }
+
+    /// Asks the primary whether it has decided a transaction. If it has not, the answer is [`Outcome::Done`](super::Outcome::Done).
+    pub fn inquire(holder: Holder) -> Commit {
+        Commit::step(holder, 4, Phase::Inquire(holder.txn)).in_format(Format::Six)
     }
 
     /// Gives a receiver the mutations of that sender's letters at these positions, at a version above theirs.
@@ -264,8 +278,8 @@ pub fn proposed_entities(txn: &Txn) -> Vec<Vec<u8>> {
     body.changes().iter().map(result).collect()
 }
 
-/// The version at which a transaction over several groups commits, if this is the step that commits it in one of them. For a step of
-/// a queue, which also rests on another group's state, it is the least version that the step can have.
+/// The version at which a transaction over several groups commits, if this is the step that commits it in one of them. For a Finish, and
+/// for a step of a queue, which also rests on another group's state, it is the least version that the step can have.
 pub fn shared_version(txn: &Txn) -> Option<u64> {
     let unpacked = unseal(txn).and_then(unpack)?;
     let (body, phase) = Body::split(Format::of(&unpacked)?, &unpacked)?;
@@ -273,7 +287,8 @@ pub fn shared_version(txn: &Txn) -> Option<u64> {
         Phase::Deliver { .. } | Phase::Remove(_) => Some(body.proposal?.now),
         Phase::Decide(results) => Some(results.version),
         Phase::Resolve { version, .. } => version,
-        Phase::Lock { .. } | Phase::Clear { .. } => None,
+        Phase::Finish(finish) => Some(finish.version),
+        Phase::Lock { .. } | Phase::Clear { .. } | Phase::Inquire(_) => None,
     }
 }
 
@@ -290,6 +305,8 @@ pub enum Dealing {
     Locks(TxnId, Vec<GroupId>),
     /// The primary commits the transaction that has the step's id.
     Decides,
+    /// The primary commits a transaction with these other participants, at a version that only its execution shows.
+    Finishes(Vec<GroupId>),
     /// It commits what one of these has decided, or has a message from or for them.
     With(Vec<GroupId>),
 }
@@ -303,7 +320,8 @@ pub fn dealing(txn: &Txn) -> Option<Dealing> {
         Phase::Resolve { holder, .. } => Dealing::With(vec![holder.primary]),
         Phase::Deliver { sender, .. } => Dealing::With(vec![sender]),
         Phase::Remove(letters) => Dealing::With(letters.into_iter().map(|(receiver, _)| receiver).collect()),
-        Phase::Clear { .. } => return None,
+        Phase::Finish(finish) => Dealing::Finishes(finish.others.into_iter().map(|it| it.0).collect()),
+        Phase::Clear { .. } | Phase::Inquire(_) => return None,
     })
 }
 
@@ -318,7 +336,9 @@ impl<'a> Body<'a> {
     fn split(format: Format, unpacked: &'a [u8]) -> Option<(Body<'a>, Option<Box<Phase>>)> {
         let (body, rest) = postcard::take_from_bytes(unpacked.strip_prefix(&[format as u8])?).ok()?;
         let has_phase = format != Format::Four && !rest.is_empty();
-        Some((body, has_phase.then(|| postcard::from_bytes(rest)).transpose().ok()?))
+        let phase: Option<Box<Phase>> = has_phase.then(|| postcard::from_bytes(rest)).transpose().ok()?;
+        let needs_six = matches!(phase.as_deref(), Some(Phase::Finish(_) | Phase::Inquire(_)));
+        (format >= Format::Six || !needs_six).then_some((body, phase))
     }
 
     fn changes(&self) -> &[Change<'a>] {

@@ -52,6 +52,11 @@ impl DedupTable {
         stamps.map(|begun| begun + 1).fold(self.floor, u64::max)
     }
 
+    /// How many of the transactions with the last three short outcomes have begun since this stamp.
+    pub(crate) fn latest_since(&self, stamp: u64) -> usize {
+        self.inline.iter().filter(|&(begun, _)| begun >= stamp).count()
+    }
+
     /// Whether [`DedupTable::record`] could have made its items.
     pub(crate) fn is_plausible(&self) -> bool {
         self.inline.iter().all(|(_, item)| item.len() > ID_BYTES)

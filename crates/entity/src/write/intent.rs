@@ -53,6 +53,25 @@ pub enum Phase {
     Deliver { sender: GroupId, positions: Vec<Position> },
     /// These letters leave the outbox, at a version that follows the proposal's stamp. Each is named by its receiver and its position.
     Remove(Vec<(GroupId, Position)>),
+    /// A primary that has no intent decides the body's proposal as an ordinary commit, and with that the transaction. It needs format 6.
+    Finish(Finish),
+    /// The primary tells this transaction's outcome if it has one, and changes nothing. It needs format 6.
+    Inquire(TxnId),
+}
+
+/// What a primary that takes no lock is told of its transaction, once all other participants are locked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Finish {
+    /// The transaction.
+    pub holder: Holder,
+    /// The least version at which it may commit, which is no lower than that of any Lock.
+    pub version: u64,
+    /// That of all its mutations.
+    pub fingerprint: Fingerprint,
+    /// The places in the request of the primary's own mutations.
+    pub places: Vec<usize>,
+    /// Each other participant, in the order of their ids, with the places and the results of its mutations.
+    pub others: Vec<(GroupId, Vec<usize>, Committed)>,
 }
 
 /// The end of the head of a group that is *unfinished*: it has an intent, a record, letters to send, or a waiter.
@@ -129,7 +148,7 @@ pub struct Intent {
     pub(super) letters: u32,
 }
 
-/// What a primary keeps from its Lock until all other participants have been resolved.
+/// What a primary keeps from its Lock or its Finish until all other participants have been resolved.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Record {
     /// The transaction.

@@ -24,7 +24,7 @@ pub use commit::{Commit, Dealing, Format, dealing, proposed_entities, shared_ver
 pub use dedup::DedupTable;
 pub use deletions::{DeletionPage, KEPT_DAYS, MAX_DELETIONS, deleted_since, erased_at};
 pub use editor::{Editor, decode_property};
-pub use intent::{Holder, Intent, Record, Unfinished, decode_revision};
+pub use intent::{Finish, Holder, Intent, Record, Unfinished, decode_revision};
 pub use mutation::{Change, Fingerprint, Mutation, Verb};
 pub use outcome::{Committed, Outcome};
 pub use overlay::Overlay;

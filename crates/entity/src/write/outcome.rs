@@ -51,7 +51,7 @@ pub enum Outcome {
     Locked(Committed),
     /// This copy had no effect, because that transaction has locked the group. Another copy may still have one.
     Blocked(Holder),
-    /// The Resolve or the Clear has nothing left to do.
+    /// The Resolve or the Clear has nothing left to do, or the transaction of an Inquire is undecided.
     Done,
 }
 
@@ -138,7 +138,7 @@ impl Committed {
     }
 
     /// The results of a transaction over several groups that commits at this version. Each part has those of one Lock, and
-    /// the places of its mutations in the request. It is `None` unless they fill every place.
+    /// the places of its mutations in the request. It is `None` unless they fill every place. A Finish applies this, so it is part of format 6.
     pub fn join<'a>(
         version: u64,
         fingerprint: Fingerprint,
@@ -147,7 +147,9 @@ impl Committed {
         let mut effects = Vec::new();
         for (places, part) in parts {
             // Only what the transaction itself writes has an age of zero.
-            let age = |age| if age == 0 { 0 } else { age + (version - part.version) };
+            let age = |age| {
+                if age == 0 { 0 } else { u64::saturating_add(age, version.saturating_sub(part.version)) }
+            };
             let mut own = part.each_effect();
             for &place in places {
                 let effect = own.next()?;

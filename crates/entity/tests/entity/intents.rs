@@ -1,8 +1,8 @@
 //! One group's part of a transaction over several. The simulator tests the whole.
 
 use quorate_entity::{
-    Basis, Check, Commit, Committed, Format, Heed, Holder, Intent, Mutation, Outcome, Read, ReadSet, pb,
-    shared_of,
+    Basis, Bustle, Check, Commit, Committed, Finish, Format, Heed, Holder, Intent, Mutation, Outcome, Read,
+    ReadSet, pb, shared_of,
 };
 
 use crate::build::{delete, increment, insert, int, key, query, scope, upsert};
@@ -147,4 +147,43 @@ fn a_head_notes_its_last_shared_commit_once_it_has_had_a_transaction_of_format_6
         write(&mut new, number + 8, Format::Six);
         assert_eq!(shared(&new), expected, "{number}");
     }
+}
+
+/// The Finish of a transaction that increments `U/1`, and has locked one other group without writing it.
+fn finish(number: u64, version: u64) -> Commit {
+    let mutations = vec![Mutation::new(scope(), increment("U/1", "a"), || 0).unwrap()];
+    let fingerprint = quorate_entity::Fingerprint::of(&mutations);
+    let others = vec![(quorate_protocol::GroupId([9; 16]), Vec::new(), Committed::new(version, fingerprint))];
+    let finish = Finish { holder: holder(number), version, fingerprint, places: vec![0], others };
+    Commit::finish(finish, START, ReadSet::default(), mutations)
+}
+
+/// Bugs 4600 and 6051.
+#[test]
+fn finishes_commute_in_one_slot_and_each_is_a_shared_commit() {
+    let mut replica = Replica::default();
+    let steps =
+        [(1, 50), (2, 20), (1, 50)].map(|(number, version)| finish(number, START + version).into_txn());
+    let versions = Vec::from_iter(replica.apply(&steps).iter().map(|it| it.version().unwrap() - START));
+    assert_eq!(versions, [50, 51, 50]);
+    assert_eq!((shared_of(&replica).unwrap(), Intent::of(&replica).unwrap().is_none()), (START + 51, true));
+    assert_eq!(replica.entity("U/1").unwrap().properties["a"], int(2));
+}
+
+#[test]
+fn format_5_has_no_finish() {
+    let mut replica = Replica::default();
+    let outcome = replica.apply(&[finish(1, START).in_format(Format::Five).into_txn()]).remove(0);
+    assert!(matches!(outcome, Outcome::Invalid(_)) && replica.entity("U/1").is_none());
+}
+
+#[test]
+fn a_group_is_busy_while_it_has_recent_commits_or_open_records() {
+    let bustle = |replica: &Replica, now| {
+        replica.read(&Read::bustle(Default::default(), holder(0).primary, START + now)).bustle()
+    };
+    let mut replica = Replica::default();
+    assert_eq!(bustle(&replica, 0), Bustle(0));
+    replica.apply(&[1, 2, 3, 4].map(|number| finish(number, START).into_txn()));
+    assert_eq!([0, 2_000_000].map(|now| bustle(&replica, now)), [Bustle(7), Bustle(4)]);
 }

@@ -43,6 +43,24 @@ rules! {
     CloseBeforeTheCheck,
     /// A read at a time waits for an intent that may commit at that time or earlier.
     CutsWaitForIntents,
+    /// A Finish has no effect in a primary that has taken a cancellation, a referral or another Finish of its transaction.
+    FinishIsRecalled,
+    /// A Finish commits at a version that is no lower than any of its Locks'.
+    FinishIsAboveItsLocks,
+    /// Before a Finish, the groups that were only read are locked, and not merely checked.
+    ReadGroupsAreLocked,
+    /// Once a Finish has been sent, only a cancellation's answer shows that the transaction never commits.
+    SentFinishLeavesDoubt,
+    /// A cancellation that is given the answer of a Finish which was kept out is sent again.
+    BlockedCancellationIsRepeated,
+    /// A group other than the listed one decides only once the listed one has referred to it.
+    ListedGroupRefersFirst,
+    /// It then decides under an id of its own, so that runs with different primaries share no Lock.
+    ReferralChangesTheId,
+    /// A referral of format 6 cancels a transaction that has locked the group as its primary.
+    ReferralMeetsThePrimarysLock,
+    /// Intents are resolved only by the answer of the primary that they name, and never by that of a group that it refers to.
+    OnlyTheirPrimaryResolves,
 }
 
 switched_by_thread!(SpanRule);

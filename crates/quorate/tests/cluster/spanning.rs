@@ -312,6 +312,48 @@ async fn a_reply_from_a_kept_snapshot_names_a_time_before_the_next_write() {
     .await;
 }
 
+/// Bug 6051. With a lock on the calendar, most of these would be aborted.
+#[tokio::test]
+async fn bookings_that_share_only_a_calendar_all_commit_whichever_group_decides() {
+    let (_rig, clients) = &start().await;
+    let event = |number| {
+        write(pb::Entity { key: Some(key(&[("Calendar", 1), ("Event", number)])), ..Default::default() })
+    };
+    let book = async |number: i64, is_guest_first: bool| {
+        let [client, other] = [number, number + 1].map(|it| &clients[it as usize % 2]);
+        let mut mutations = vec![event(number), set("Guest", number, 1)];
+        mutations.rotate_left(is_guest_first.into());
+        let transaction = client.begin().await?;
+        client.lookup(within(&transaction), vec![key(&[("Calendar", 1), ("Event", number)])]).await?;
+        let first = client.commit(Some(transaction.clone()), mutations.clone()).await?;
+        // Whoever settles the transaction is led to the group that has decided it.
+        for client in [client, other] {
+            assert_eq!(client.commit(Some(transaction.clone()), mutations.clone()).await.unwrap(), first);
+        }
+        Ok::<_, tonic::Status>(())
+    };
+    join_all((1..=60).map(|number| book(number, false))).await.into_iter().for_each(Result::unwrap);
+
+    let is_over = Cell::new(false);
+    let keep_busy = async |number| {
+        while !is_over.get() {
+            _ = clients[0].commit(None, vec![event(1000 + number)]).await;
+        }
+    };
+    let guests_first = async {
+        let booked = join_all((61..=80).map(|number| book(number, true))).await;
+        is_over.set(true);
+        booked
+            .into_iter()
+            .filter(|it| it.as_ref().inspect_err(|why| assert_eq!(why.code(), Code::Aborted)).is_ok())
+            .count()
+    };
+    let (booked, _) = tokio::join!(guests_first, join_all((0..4).map(keep_busy)));
+    let events = Vec::from_iter((1..=80).map(|number| key(&[("Calendar", 1), ("Event", number)])));
+    assert_eq!(clients[1].lookup(STRONG, events).await.unwrap().len(), 60 + booked);
+    assert_eq!(sum(&clients[1], STRONG, "Guest", 1..=80).await.unwrap(), 60 + booked as i64);
+}
+
 const ACCOUNTS: i64 = 24;
 
 /// Moves money between two accounts of the same four. Those always add up to nothing.

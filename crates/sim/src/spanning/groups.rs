@@ -29,6 +29,8 @@ pub enum Delivery {
     Late,
     /// It is answered, and a copy arrives later.
     Twice,
+    /// The others with its id that wait for its group get its answer, as they do when a replica merges them.
+    Merged,
 }
 
 pub enum Asked {
@@ -94,6 +96,10 @@ pub struct Groups {
     /// It may stand still or go back.
     pub wall_clock: u64,
     pub reached: Reached,
+    /// Whether a commit that begins now may have its primary take a Finish.
+    pub may_finish: bool,
+    /// The group that seems busy to such a commit.
+    pub busy: Option<usize>,
 }
 
 pub fn id_of(group: usize) -> GroupId {
@@ -185,6 +191,17 @@ impl Groups {
                 self.requests.insert(place, request);
                 return false;
             };
+            if let (Delivery::Merged, Asked::Append(txn), Answer::Outcome(outcome)) =
+                (how, &request.asked, &answer)
+            {
+                let is_copy = |it: &mut Request| {
+                    it.group == request.group
+                        && matches!(&it.asked, Asked::Append(other) if other.id == txn.id)
+                };
+                for copy in self.requests.extract_if(.., is_copy) {
+                    copy.answer.map(|sender| sender.send(Answer::Outcome(outcome.clone())));
+                }
+            }
             request.answer.take_if(|_| how != Delivery::Unanswered).map(|sender| sender.send(answer));
         }
         self.requests.extend(

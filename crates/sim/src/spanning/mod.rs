@@ -11,10 +11,14 @@
 //! | `run T`, `run T but lock b` | Delivers T's requests until there are no more, or only those of that sort, and for that group |
 //! | `step T` | Delivers only the requests that T has made so far, as one round trip would |
 //! | `lose T`, `tire T` | T's waiting requests fail; T waits for rivals no longer |
+//! | `delay T` | T's waiting requests fail, and still arrive later |
 //! | `crash T` | T's node dies, and they are gone |
 //! | `again T U` | U is a second node that runs T's commit |
 //! | `rollback T`, `cancel T b` | T's client rolls it back; a cancellation of T reaches `b` |
-//! | `settle b` | A replica of `b` finishes what it finds there |
+//! | `settle b` | A replica of `b` finishes what it finds there. After `settle b later` its requests wait, under the name `-` |
+//! | `busy b`, `idle` | From now on a primary may take a Finish, and `b` seems busy, or no group does |
+//! | `old` | From now on every primary is locked, as at first |
+//! | `merge T` | Delivers T's next request, and gives its answer also to those with the same id |
 //! | `wait 5` | Five milliseconds pass |
 //! | `forget a` | So much time passes that `a` forgets all outcomes |
 
@@ -59,15 +63,20 @@ pub fn run_script(script: &str) -> Result<Reached, String> {
 
 /// The same for random commands and deliveries.
 pub fn run_seed(seed: u64) -> Result<Reached, String> {
-    run_at_random(seed, false)
+    run_at_random(seed, false, false)
 }
 
 /// The same for works that also send messages.
 pub fn run_seed_with_queues(seed: u64) -> Result<Reached, String> {
-    run_at_random(seed, true)
+    run_at_random(seed, true, false)
 }
 
-fn run_at_random(seed: u64, has_queues: bool) -> Result<Reached, String> {
+/// The same for nodes that disagree about which group is busy, and now and then about whether a primary may take a Finish.
+pub fn run_seed_with_finishes(seed: u64) -> Result<Reached, String> {
+    run_at_random(seed, seed.is_multiple_of(4), true)
+}
+
+fn run_at_random(seed: u64, has_queues: bool, has_finishes: bool) -> Result<Reached, String> {
     let (mut random, mut world) = (Rng::with_seed(seed), World::default());
     let (trouble, pace) = (random.u8(..12), random.u8(3..20));
     let some = |random: &mut Rng| {
@@ -81,6 +90,13 @@ fn run_at_random(seed: u64, has_queues: bool) -> Result<Reached, String> {
         }
         let (new, group) = (world.works.len(), &some(&mut random)[..1]);
         let old = new.saturating_sub(random.usize(1..5));
+        if has_finishes && random.u8(..4) == 0 {
+            world.obey(&match random.u8(..8) {
+                0 => "old".into(),
+                1 | 2 => "idle".into(),
+                _ => format!("busy {group}"),
+            });
+        }
         if new == 0 || random.u8(..100) < pace {
             let mut program =
                 Vec::from_iter((0..random.usize(..3)).map(|_| format!("r{}", some(&mut random))));
@@ -105,8 +121,9 @@ fn run_at_random(seed: u64, has_queues: bool) -> Result<Reached, String> {
         groups.wall_clock = (groups.wall_clock + random.u64(..4)).saturating_sub(random.u64(..3));
         let troubles = [Delivery::Never, Delivery::Unanswered, Delivery::Late, Delivery::Twice];
         let how = random.choice(troubles).filter(|_| random.u8(..100) < trouble);
+        let usual = if has_finishes && random.bool() { Delivery::Merged } else { Delivery::Once };
         let waiting = groups.requests.len();
-        random.choice(0..waiting).map(|place| groups.deliver(place, how.unwrap_or(Delivery::Once)));
+        random.choice(0..waiting).map(|place| groups.deliver(place, how.unwrap_or(usual)));
         drop(groups);
         world.poll();
     }
@@ -121,7 +138,7 @@ impl World {
     fn obey(&mut self, command: &str) {
         let (words, groups) = (Vec::from_iter(command.split_whitespace()), self.groups.clone());
         let node = |name: &str| Node { name: name.into(), groups: groups.clone() };
-        let work = self.works.iter().find(|work| work.name == words[1]).cloned();
+        let work = self.works.iter().find(|work| Some(&&*work.name) == words.get(1)).cloned();
         match words[..] {
             ["begin", name, ref program @ ..] => {
                 let work = Rc::new(Work::new(name, self.works.len(), program, &mut groups.borrow_mut()));
@@ -136,15 +153,33 @@ impl World {
             ["settle", name, ..] => self.start("", node("").sweep(group(name))),
             ["deliver", name, sender] => self.start(name, node(name).deliver(group(sender))),
             ["cut", name] => self.start(name, node(name).cut()),
+            ["busy" | "idle" | "old", ref busy @ ..] => {
+                let groups = &mut *groups.borrow_mut();
+                (groups.may_finish, groups.busy) = (words[0] != "old", busy.first().map(|it| group(it)));
+            }
+            ["merge", name] => {
+                let place = groups.borrow().requests.iter().position(|it| it.sender == name).unwrap();
+                groups.borrow_mut().deliver(place, Delivery::Merged);
+            }
             ["tire", _] => work.unwrap().is_tired.set(true),
             ["wait", ms] => groups.borrow_mut().wall_clock += 1000 * ms.parse::<u64>().unwrap(),
             ["forget", name] => groups.borrow_mut().forget(group(name)),
-            ["run", name, ref but @ ..] => self.deliver(|it| it.sender == name && !it.is(but.get(1..))),
+            ["run", name, ref but @ ..] => {
+                self.deliver(|it| it.sender == name.trim_matches('-') && !it.is(but.get(1..)))
+            }
             ["step", name] => {
                 let left = Cell::new(groups.borrow().requests.iter().filter(|it| it.sender == name).count());
                 self.deliver(|it| it.sender == name && left.replace(left.get().saturating_sub(1)) > 0);
             }
             ["lose", name] => groups.borrow_mut().requests.retain(|it| it.sender != name),
+            ["delay", name] => {
+                let groups = &mut *groups.borrow_mut();
+                let places =
+                    (0..groups.requests.len()).rev().filter(|&it| groups.requests[it].sender == name);
+                Vec::from_iter(places)
+                    .into_iter()
+                    .for_each(|place| _ = groups.deliver(place, Delivery::Late));
+            }
             ["crash", name] => {
                 self.tasks.retain(|task| task.name != name);
                 groups.borrow_mut().requests.retain(|it| it.sender != name);
@@ -188,7 +223,8 @@ impl World {
         for _ in 0..GROUPS * self.works.len() {
             self.deliver(|_| true);
             // Only what a node has left is finished, so that transactions which wait for each other are noticed.
-            let is_left = |txn| self.works.iter().any(|work| work.id() == txn && Rc::strong_count(work) == 1);
+            let is_left =
+                |txn| self.works.iter().any(|work| work.id().belongs_to(txn) && Rc::strong_count(work) == 1);
             let debts = |group| self.groups.borrow().debts(group);
             let Some(group) = (0..GROUPS).find(|&it| debts(it).iter().any(|(holder, _)| is_left(holder.txn)))
             else {

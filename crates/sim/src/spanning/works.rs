@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::task::Poll;
 
 use futures_util::future::try_join_all;
-use quorate_entity::{Basis, Check, Commit, Heed, Holder, Outcome, Read, ReadSet};
+use quorate_entity::{Basis, Bustle, Check, Commit, Dealing, Heed, Holder, Outcome, Read, ReadSet};
 use quorate_protocol::{Footprint, GroupId, Instant, Slot, Tenant, Txn, TxnId};
 use quorate_txn::home::{self, Writes};
 use quorate_txn::spanning::{self, Checked, Claim, Committer, Failure, Logs, Plan, States};
@@ -150,10 +150,19 @@ impl Node {
 
     pub async fn roll_back(self, work: Rc<Work>) -> Result<(), Lost> {
         let Some(&primary) = work.writes.first() else { return Ok(()) };
-        let mut outcome = Outcome::Referred(id_of(if work.is_direct { FENCE } else { primary }));
-        while let Outcome::Referred(group) = outcome {
-            outcome = self.send(group, work.cancellation()).await?;
-        }
+        let cancel = async |group, id| loop {
+            match self.send(group, Commit::cancel(id, work.begun).into_txn()).await? {
+                Outcome::Blocked(_) => {}
+                outcome => break Ok(outcome),
+            }
+        };
+        let outcome = match work.is_direct {
+            true => match cancel(id_of(FENCE), work.id()).await? {
+                Outcome::Referred(group) => cancel(group, work.id()).await?,
+                outcome => outcome,
+            },
+            false => spanning::settle_listed(id_of(primary), work.id(), cancel).await?,
+        };
         self.tell(&work, &outcome);
         Ok(())
     }
@@ -276,7 +285,10 @@ impl Logs for Home<'_> {
     type Error = Lost;
 
     async fn send(&self, group: GroupId, txn: Txn) -> Result<Outcome, Lost> {
-        self.0.send(group, txn).await
+        match txn.id == self.1.id() && txn.body != self.1.cancellation().body {
+            true => self.0.append("refer", group, txn).await,
+            false => self.0.send(group, txn).await,
+        }
     }
 }
 
@@ -287,6 +299,19 @@ impl Committer for Home<'_> {
 
     fn may_close(&self, _: u64) -> bool {
         true
+    }
+
+    fn may_finish(&self) -> bool {
+        self.0.groups.borrow().may_finish
+    }
+
+    /// No promise may rest on it, so scripts and seeds say which group seems busy.
+    async fn bustle(&self, group: GroupId) -> Bustle {
+        Bustle(if self.0.groups.borrow().busy.map(id_of) == Some(group) { 9 } else { 0 })
+    }
+
+    fn is_listed(&self) -> bool {
+        !self.1.is_direct
     }
 
     /// No promise may rest on it.
@@ -301,7 +326,13 @@ impl Committer for Home<'_> {
     }
 
     async fn send_for_client(&self, group: GroupId, txn: Txn) -> Result<Outcome, Lost> {
-        self.0.append(if txn.id == self.1.id() { "decide" } else { "lock" }, group, txn).await
+        let sort = match (quorate_entity::dealing(&txn), txn.id.0[0]) {
+            (Some(Dealing::Finishes(_)), _) => "finish",
+            (Some(Dealing::Decides), _) => "decide",
+            (_, 1) => "lock",
+            _ => "inquire",
+        };
+        self.0.append(sort, group, txn).await
     }
 
     async fn lead_to(&self, primary: GroupId) -> Result<bool, Lost> {

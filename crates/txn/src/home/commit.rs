@@ -2,6 +2,8 @@
 
 #![allow(async_fn_in_trait, reason = "no future leaves its thread")]
 
+use std::cell::Cell;
+
 use quorate_entity::{Commit, Committed, Fingerprint, Holder, Mutation, Outcome, ReadSet};
 use quorate_protocol::{GroupId, Tenant, TxnId};
 
@@ -67,7 +69,7 @@ impl Writes {
     pub fn first_group(&self) -> Option<GroupId> {
         match self {
             Writes::One(group, _) => *group,
-            Writes::Across(plan) => Some(plan.primary),
+            Writes::Across(plan) => Some(plan.first),
         }
     }
 
@@ -136,16 +138,16 @@ async fn in_one_group<H: Home>(
 async fn across<H: Home>(
     home: &H,
     mut open: Option<&mut Open<H::Held>>,
-    plan: Plan,
+    mut plan: Plan,
 ) -> Result<Outcome, Failure<Error<H>>> {
     let reads = open.as_mut().map(|open| std::mem::take(&mut open.reads)).unwrap_or_default();
     home.get_ready(open, &plan, &reads).await.map_err(Failure::unsent)?;
-    let ((id, begun, tenant), senders) = (home.name(), plan.senders());
-    let holder = plan.holder(id, begun, tenant);
-    let mut finisher = Finisher { home, holder, others: plan.others(), known: None };
+    plan.spare_the_busiest(home, &reads).await;
+    let (name, senders) = (home.name(), plan.senders());
+    let holder = plan.holder(home, name);
+    let finisher = Finisher { home, holder, others: plan.others(), known: Cell::new(None) };
     home.note(Fate::Unknown);
-    let outcome = spanning::commit(home, holder, plan, reads).await?;
-    finisher.known = Some(outcome.version());
+    let outcome = spanning::commit(home, (name.0, holder), plan, reads, &finisher.known).await?;
     if let Some(version) = outcome.version() {
         senders.into_iter().for_each(|sender| home.deliver_later(sender, version));
     }
@@ -157,11 +159,11 @@ struct Finisher<'a, H: Home> {
     home: &'a H,
     holder: Holder,
     others: Vec<GroupId>,
-    known: Option<Option<u64>>,
+    known: Cell<Option<Option<u64>>>,
 }
 
 impl<H: Home> Drop for Finisher<'_, H> {
     fn drop(&mut self) {
-        self.home.finish_later(self.holder, std::mem::take(&mut self.others), self.known);
+        self.home.finish_later(self.holder, std::mem::take(&mut self.others), self.known.get());
     }
 }

@@ -1,6 +1,9 @@
-//! Two-phase commit.
+//! Two-phase commit, in which the primary takes either a Finish or a Lock and a Decide.
 //!
-//! At the instant when the last Lock takes effect, every participant is locked, and every read is true: a participant has checked
+//! A Finish checks and applies the primary's part in one slot, while all else that the transaction has read or written is locked.
+//! That slot is its place in the serial order. Its version is above the primary's head and floor, and no lower than any Lock's.
+//!
+//! Otherwise the primary is locked too. At the instant when the last Lock takes effect, every read is true: a participant has checked
 //! its own with its Lock, and the others are unchanged from their reads until their checks. The transaction takes its place in the
 //! serial order there.
 //!
@@ -8,20 +11,20 @@
 //! one: in a participant because the lock keeps it out until then, and elsewhere because the version is closed before the last check.
 //!
 //! Only the primary's outcome is ever reported. So several nodes may run the same commit at once, as they do when a gateway fails over.
+//! They may choose different primaries. The first record in the listed group's log picks one, and the others' intents are dropped.
 
-use std::cell::OnceCell;
-use std::collections::BTreeMap;
+use std::cell::{Cell, OnceCell};
 use std::pin::pin;
 
 use futures_util::future::{join_all, pending, select, try_join};
 use futures_util::stream::{FuturesUnordered, TryStreamExt};
-use quorate_entity::{Commit, Committed, Fingerprint, Heed, Holder, Invalid, Mutation, Outcome};
+use quorate_entity::{Bustle, Commit, Committed, Finish, Format, Heed, Holder, Outcome};
 use quorate_protocol::rules::SpanRule;
-use quorate_protocol::{GroupId, Tenant, Txn, TxnId};
+use quorate_protocol::{GroupId, Txn, TxnId};
 
 use super::patience::Patience;
-use super::settle::{cancel, settle};
-use super::{Checked, Claim, Logs, States, check_width};
+use super::settle::{cancel, settle, settle_listed};
+use super::{Checked, Claim, Logs, Plan, States};
 use crate::{Fate, Reads};
 
 /// The node that runs a commit.
@@ -38,6 +41,15 @@ pub trait Committer: Logs + States<Error = Error<Self>> {
     /// As [`States::check`], at replicas that first close this version. So a write that the check misses has a higher one.
     async fn close_and_check(&self, claim: &Claim, heed: Heed, version: u64) -> Result<Checked, Error<Self>>;
 
+    /// Whether a primary may take a Finish. That needs format 6, and that every cut through the groups closes its time.
+    fn may_finish(&self) -> bool;
+
+    /// What a nearby copy of a group shows, however stale it is. A group that does not answer soon counts as idle.
+    async fn bustle(&self, group: GroupId) -> Bustle;
+
+    /// Whether a gateway has sent the commit. It is then settled at its first mutation's group, and other nodes may run it too.
+    fn is_listed(&self) -> bool;
+
     /// Encodes a step for this group. It can have megabytes.
     async fn pack(&self, group: GroupId, step: Commit) -> Result<Txn, Error<Self>>;
 
@@ -52,18 +64,6 @@ pub trait Committer: Logs + States<Error = Error<Self>> {
 }
 
 pub(crate) type Error<C> = <C as Logs>::Error;
-
-/// A commit's mutations, by participant.
-pub struct Plan {
-    /// The group of the first mutation. Every copy of a commit thus has the same.
-    pub primary: GroupId,
-    /// That of all the mutations.
-    pub fingerprint: Fingerprint,
-    parts: BTreeMap<GroupId, Part>,
-}
-
-/// Some mutations, and their places in the request.
-type Part = (Vec<usize>, Vec<Mutation>);
 
 /// Why a commit has no outcome.
 #[derive(Debug)]
@@ -93,61 +93,32 @@ impl<E> From<E> for Stop<E> {
     }
 }
 
-impl Plan {
-    /// There must be a mutation.
-    pub fn new(mutations: Vec<Mutation>) -> Plan {
-        let (primary, fingerprint) = (mutations[0].group, Fingerprint::of(&mutations));
-        let mut parts = BTreeMap::<_, Part>::new();
-        for (place, mutation) in mutations.into_iter().enumerate() {
-            parts.entry(mutation.group).or_default().extend([(place, mutation)]);
-        }
-        Plan { primary, fingerprint, parts }
-    }
-
-    /// How the participants know the transaction with this id and this beginning.
-    pub fn holder(&self, txn: TxnId, begun: u64, tenant: Tenant) -> Holder {
-        Holder { txn, begun, primary: self.primary, tenant }
-    }
-
-    /// The participants but for the primary.
-    pub fn others(&self) -> Vec<GroupId> {
-        self.parts.keys().copied().filter(|&group| group != self.primary).collect()
-    }
-
-    /// The participants that send letters.
-    pub fn senders(&self) -> Vec<GroupId> {
-        let sending = self.parts.iter().filter(|(_, (_, mutations))| mutations.iter().any(Mutation::sends));
-        sending.map(|(&group, _)| group).collect()
-    }
-
-    /// Fails if it takes a transaction with these reads to too many groups.
-    pub fn check_width(&self, reads: &Reads) -> Result<(), Invalid> {
-        check_width(
-            self.parts.len() + reads.groups.iter().filter(|it| !self.parts.contains_key(&it.group)).count(),
-        )
-    }
-}
-
-/// Has the primary decide a transaction, and returns its outcome. Afterwards, and also if this fails or is dropped, somebody must
-/// [`finish`](super::finish) the transaction.
+/// Has the primary decide the transaction with this `id`, and returns its outcome. Afterwards, and also if this fails or is dropped,
+/// somebody must [`finish`](super::finish) the `holder`. What its own primary has answered is left in `known` for that.
 pub async fn commit<C: Committer>(
     home: &C,
-    holder: Holder,
+    (id, holder): (TxnId, Holder),
     plan: Plan,
     reads: Reads,
+    known: &Cell<Option<Option<u64>>>,
 ) -> Result<Outcome, Failure<Error<C>>> {
-    let (run, claims) =
-        (Run { home, holder, primarys_lock: OnceCell::new(), patience: Patience::default() }, reads.claims());
+    let listed = (if plan.needs_referral(home) { plan.first } else { holder.primary }, id);
+    let (probe, is_sent, patience) = Default::default();
+    let (run, claims) = (Run { home, holder, listed, known, probe, is_sent, patience }, reads.claims());
     let starved = || Outcome::Aborted { why: "other transactions have kept one of its groups locked".into() };
-    let prepared = run.patience.bound(home, pin!(run.prepare(plan, reads, &claims))).await;
-    match prepared.unwrap_or_else(|| Err(Stop::Refused(starved()))) {
-        Ok(decision) => home
-            .send_for_client(holder.primary, decision)
-            .await
-            .map_err(|error| Failure { error, may_commit: true }),
-        Err(Stop::Refused(refusal)) => run.refuse(refusal, &claims).await.map_err(Failure::unsent),
-        Err(Stop::Failed(error)) => Err(Failure::unsent(error)),
-    }
+    let decided = match plan.finishes {
+        true => run.patience.bound(home, pin!(run.finish(plan, reads, &claims))).await,
+        false => match run.patience.bound(home, pin!(run.prepare(plan, reads, &claims))).await {
+            Some(Ok(decision)) => Some(run.decide(decision).await),
+            stopped => stopped.and_then(Result::err).map(Err),
+        },
+    };
+    let ended = match decided.unwrap_or_else(|| Err(Stop::Refused(starved()))) {
+        Ok(outcome) => Ok(run.hear(outcome)),
+        Err(Stop::Refused(refusal)) => run.refuse(refusal, &claims).await,
+        Err(Stop::Failed(error)) => Err(error),
+    };
+    ended.map_err(|error| Failure { error, may_commit: run.is_sent.get() })
 }
 
 fn conflict() -> Outcome {
@@ -162,7 +133,13 @@ async fn all<T, E>(steps: impl Iterator<Item = impl Future<Output = Result<T, E>
 struct Run<'a, C> {
     home: &'a C,
     holder: Holder,
-    primarys_lock: OnceCell<Txn>,
+    /// The group at which a settlement begins, and the transaction's id there.
+    listed: (GroupId, TxnId),
+    known: &'a Cell<Option<Option<u64>>>,
+    /// A step that the primary answers with the transaction's outcome if it has one, and that decides nothing.
+    probe: OnceCell<Txn>,
+    /// Whether a step has been sent that can commit the transaction.
+    is_sent: Cell<bool>,
     patience: Patience,
 }
 
@@ -183,11 +160,6 @@ impl<C: Committer> Run<'_, C> {
             let lock = Commit::lock(holder, others, now, reads.take_observed(group), mutations);
             async move { Ok((places, self.lock(group, lock).await?)) }
         });
-        let referrals = async {
-            let is_led =
-                !SpanRule::ReferralsBeforeTheDecision.holds() || home.lead_to(holder.primary).await?;
-            if is_led { Ok(()) } else { Err(Stop::Refused(Outcome::Cancelled)) }
-        };
         let closes = unlocked.iter().filter(|_| home.may_close(now)).filter_map(|claim| match *claim {
             Claim::Group(group, ..) => Some(home.close_early(group, now)),
             _ => None,
@@ -196,8 +168,10 @@ impl<C: Committer> Run<'_, C> {
             join_all(closes).await;
             pending().await
         };
-        let ((), locked) =
-            select(pin!(try_join(referrals, all(locks))), pin!(meanwhile)).await.factor_first().0?;
+        let ((), locked) = select(pin!(try_join(self.lead_to_primary(), all(locks))), pin!(meanwhile))
+            .await
+            .factor_first()
+            .0?;
 
         let least = locked.iter().map(|(_, results)| results.version).fold(now, u64::max);
         let version = self.find_version(least, unlocked).await?;
@@ -215,19 +189,82 @@ impl<C: Committer> Run<'_, C> {
         Ok(home.pack(holder.primary, Commit::decide(holder, results)).await?)
     }
 
-    async fn lock(&self, group: GroupId, lock: Commit) -> Result<Committed, Stop<Error<C>>> {
-        let (txn, mut met) = (self.home.pack(group, lock).await?, None);
-        if group == self.holder.primary {
-            self.primarys_lock.get_or_init(|| txn.clone());
+    async fn decide(&self, decision: Txn) -> Result<Outcome, Stop<Error<C>>> {
+        self.is_sent.set(true);
+        Ok(self.home.send_for_client(self.holder.primary, decision).await?)
+    }
+
+    /// Locks all participants but the primary, and then has that check and apply its own part in one slot.
+    async fn finish(
+        &self,
+        mut plan: Plan,
+        mut reads: Reads,
+        claims: &[Claim],
+    ) -> Result<Outcome, Stop<Error<C>>> {
+        let &Run { home, holder, .. } = self;
+        self.probe.get_or_init(|| Commit::inquire(holder).into_txn());
+        let (places, mutations) = plan.parts.remove(&holder.primary).expect("the primary is written");
+        let (now, observed) = (home.stamp().await?, reads.take_observed(holder.primary));
+        let locks = plan.parts.into_iter().map(|(group, (places, mutations))| {
+            let lock = Commit::lock(holder, None, now, reads.take_observed(group), mutations);
+            async move { Ok((group, places, self.lock(group, lock).await?)) }
+        });
+        let ((), mut others) = try_join(self.lead_to_primary(), all(locks)).await?;
+        if !SpanRule::ReadGroupsAreLocked.holds() {
+            self.check_all(&mut claims.to_vec(), None).await?;
         }
+        others.sort_unstable_by_key(|&(group, ..)| group);
+        let version = others.iter().map(|(.., results)| results.version).fold(home.stamp().await?, u64::max);
+        let finish = Finish { holder, version, fingerprint: plan.fingerprint, places, others };
+        let txn = home.pack(holder.primary, Commit::finish(finish, now, observed, mutations)).await?;
+        // One copy that is kept out says nothing of another.
+        self.is_sent.set(SpanRule::SentFinishLeavesDoubt.holds());
+        match self.send_past_rivals(holder.primary, txn).await? {
+            referred @ Outcome::Referred(_) => Err(Stop::Refused(referred)),
+            outcome => Ok(outcome),
+        }
+    }
+
+    /// Makes sure that whoever settles the transaction is led to this run's primary.
+    async fn lead_to_primary(&self) -> Result<(), Stop<Error<C>>> {
+        let &Run { home, holder: Holder { begun, primary, .. }, listed: (listed, id), .. } = self;
+        let is_led = if listed == primary {
+            !SpanRule::ReferralsBeforeTheDecision.holds() || home.lead_to(primary).await?
+        } else {
+            let referral = Commit::refer(id, begun, primary).in_format(Format::Six).into_txn();
+            !SpanRule::ListedGroupRefersFirst.holds()
+                || home.send(listed, referral).await? == Outcome::Referred(primary)
+        };
+        if is_led { Ok(()) } else { Err(Stop::Refused(Outcome::Cancelled)) }
+    }
+
+    async fn lock(&self, group: GroupId, lock: Commit) -> Result<Committed, Stop<Error<C>>> {
+        let txn = self.home.pack(group, lock).await?;
+        if group == self.holder.primary {
+            self.probe.get_or_init(|| txn.clone());
+        }
+        match self.send_past_rivals(group, txn).await? {
+            Outcome::Locked(results) => Ok(results),
+            refusal => Err(Stop::Refused(refusal)),
+        }
+    }
+
+    /// Sends a step until no other transaction's intent keeps it out.
+    async fn send_past_rivals(&self, group: GroupId, txn: Txn) -> Result<Outcome, Stop<Error<C>>> {
+        let mut met = None;
         loop {
             match self.home.send_for_client(group, txn.clone()).await? {
-                Outcome::Locked(results) => return Ok(results),
                 Outcome::Blocked(rival) if self.yields_to(rival) => self.wait_for(group, rival).await?,
                 Outcome::Blocked(rival) => self.displace(group, rival, &mut met).await?,
-                refusal => return Err(Stop::Refused(refusal)),
+                outcome => return Ok(outcome),
             }
         }
+    }
+
+    /// Takes note of the final answer of this run's own primary.
+    fn hear(&self, outcome: Outcome) -> Outcome {
+        self.known.set(Some(outcome.version()));
+        outcome
     }
 
     /// Checks what has only been read, and returns the commit's version.
@@ -289,9 +326,9 @@ impl<C: Committer> Run<'_, C> {
         if self.home.await_release(group, rival).await? {
             return Ok(());
         }
-        if let Some(lock) = self.primarys_lock.get() {
-            match self.home.send_for_client(self.holder.primary, lock.clone()).await? {
-                Outcome::Locked(_) | Outcome::Blocked(_) => {}
+        if let Some(probe) = self.probe.get() {
+            match self.home.send_for_client(self.holder.primary, probe.clone()).await? {
+                Outcome::Locked(_) | Outcome::Blocked(_) | Outcome::Done => {}
                 refusal => return Err(Stop::Refused(refusal)),
             }
         }
@@ -323,9 +360,18 @@ impl<C: Committer> Run<'_, C> {
             }
         }
         if !SpanRule::OnlyThePrimaryRefuses.holds() {
-            return Ok(refusal);
+            return Ok(self.hear(refusal));
         }
-        Ok(match cancel(self.home, self.holder).await? {
+        let ask = async |primary, txn| {
+            let holder = Holder { primary, txn, ..self.holder };
+            let (outcome, is_own) = (cancel(self.home, holder).await?, holder == self.holder);
+            Ok(if is_own || !SpanRule::OnlyTheirPrimaryResolves.holds() {
+                self.hear(outcome)
+            } else {
+                outcome
+            })
+        };
+        Ok(match settle_listed(self.listed.0, self.listed.1, ask).await? {
             Outcome::Cancelled if Fate::of(&refusal) == Fate::Refused => refusal,
             outcome => outcome,
         })

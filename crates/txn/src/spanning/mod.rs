@@ -3,7 +3,8 @@
 //! | File | What it does |
 //! |---|---|
 //! | `read.rs` | Shows a transaction only reads that were all true at one instant |
-//! | `commit.rs` | Locks the groups that it writes, checks those that it has only read, and has the primary decide |
+//! | `plan.rs` | Makes the busiest group the primary, and says which others are locked |
+//! | `commit.rs` | Locks those, checks the rest of what it has read, and has the primary decide |
 //! | `patience.rs` | Aborts either of those if rivals hold it up for too long |
 //! | `settle.rs` | Passes the primary's decision on to the other participants. Anybody may do that at any time |
 //!
@@ -14,15 +15,17 @@
 
 mod commit;
 mod patience;
+mod plan;
 mod read;
 mod settle;
 
-pub use commit::{Committer, Failure, Plan};
+pub use commit::{Committer, Failure};
 pub(crate) use commit::{Error, commit};
+pub use plan::Plan;
 use quorate_entity::{Basis, Heed, Holder, Invalid, Outcome};
 use quorate_protocol::{Footprint, GroupId, NodeId, Slot, Txn};
 pub use read::read;
-pub use settle::{finish, settle};
+pub use settle::{finish, settle, settle_listed};
 
 /// The most groups that one transaction may read and write.
 pub const MAX_GROUPS: usize = 500;

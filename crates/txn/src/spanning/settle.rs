@@ -6,8 +6,8 @@
 
 use futures_util::future::join_all;
 use quorate_entity::{Commit, Holder, Outcome};
-use quorate_protocol::GroupId;
 use quorate_protocol::rules::SpanRule;
+use quorate_protocol::{GroupId, TxnId};
 
 use super::Logs;
 
@@ -44,6 +44,31 @@ pub async fn finish<L: Logs>(
     Ok(())
 }
 
+/// Settles a gateway's transaction from the group that it has listed, which may have referred it to a busier one. `cancel` sends a
+/// group the cancellation of an id, and returns the answer.
+pub async fn settle_listed<E>(
+    listed: GroupId,
+    id: TxnId,
+    cancel: impl AsyncFn(GroupId, TxnId) -> Result<Outcome, E>,
+) -> Result<Outcome, E> {
+    match cancel(listed, id).await? {
+        Outcome::Referred(primary) => cancel(primary, id_in(primary, id)).await,
+        outcome => Ok(outcome),
+    }
+}
+
+/// A transaction's id in a primary to which the listed group refers it.
+pub(super) fn id_in(primary: GroupId, id: TxnId) -> TxnId {
+    if SpanRule::ReferralChangesTheId.holds() { id.referred_to(primary) } else { id }
+}
+
+/// A referral in the answer means that this holder never commits, although its transaction may under another.
 pub(super) async fn cancel<L: Logs>(logs: &L, holder: Holder) -> Result<Outcome, L::Error> {
-    logs.send(holder.primary, Commit::cancel(holder.txn, holder.begun).into_txn()).await
+    loop {
+        match logs.send(holder.primary, Commit::cancel(holder.txn, holder.begun).into_txn()).await? {
+            // Nothing keeps a cancellation out. But a replica merges it with a Finish of its id, and gives it that one's answer.
+            Outcome::Blocked(_) if SpanRule::BlockedCancellationIsRepeated.holds() => {}
+            outcome => return Ok(outcome),
+        }
+    }
 }

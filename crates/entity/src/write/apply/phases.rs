@@ -9,7 +9,7 @@ use quorate_protocol::{GroupId, Txn, TxnId};
 use super::{Group, Step, hash_of};
 use crate::write::commit::Proposal;
 use crate::write::draft::Draft;
-use crate::write::intent::{Holder, Intent, Phase, Record, Unfinished, Waiter, encode_revision};
+use crate::write::intent::{Finish, Holder, Intent, Phase, Record, Unfinished, Waiter, encode_revision};
 use crate::write::{Committed, Format, Interrupt, Outcome, Refusal};
 use crate::{Corrupt, Rows, codec, layout};
 
@@ -33,6 +33,12 @@ impl<R: Rows> Group<'_, R> {
             (Some(Phase::Lock { holder, others }), Some(proposal)) if txn.id == holder.lock_id() => {
                 Some(self.lock_once((txn, format), holder, others, proposal)?)
             }
+            (Some(Phase::Finish(finish)), Some(proposal)) if txn.id == finish.holder.txn => {
+                Some(self.finish_once(finish, proposal, format)?)
+            }
+            (Some(Phase::Inquire(txn)), None) => {
+                Some(self.recall(txn, begun)?.unwrap_or_else(|| Outcome::Done.encode()))
+            }
             (Some(Phase::Decide(committed)), None) => self.conclude(txn.id, begun, Some(committed))?,
             (Some(Phase::Resolve { holder, version }), None) => Some(self.resolve(holder, version)?),
             (Some(Phase::Clear { txn, resolved }), None) => Some(self.clear(txn, resolved)?),
@@ -52,7 +58,11 @@ impl<R: Rows> Group<'_, R> {
                 self.unfinished().stop_waiting_for(txn.id);
                 self.conclude(txn.id, begun, None)?
             }
-            (None, Some(proposal)) if proposal.referral.is_some() => None,
+            (None, Some(proposal)) if proposal.referral.is_some() => {
+                // Another node may run the same commit with this group as its primary, and its Decide would not see the referral.
+                let may_have_rival = format >= Format::Six && SpanRule::ReferralMeetsThePrimarysLock.holds();
+                if may_have_rival { self.conclude(txn.id, begun, None)? } else { None }
+            }
             (None, Some(proposal)) => self.keep_out(txn.id, begun, proposal.now)?,
         };
         self.head.unfinished.take_if(|it| it.is_empty());
@@ -155,6 +165,56 @@ impl<R: Rows> Group<'_, R> {
         };
         self.head.dedup.record(&mut self.rows, txn.id, holder.begun, &outcome);
         Ok(outcome)
+    }
+
+    /// Decides a transaction in a primary that it has not locked. This slot is its place in the serial order.
+    fn finish_once(&mut self, finish: Finish, proposal: &Proposal, format: Format) -> Step<Bytes, R> {
+        let Holder { txn, begun, .. } = finish.holder;
+        if let Some(outcome) = self.conclude(txn, begun, None)? {
+            return Ok(outcome);
+        }
+        if let Some(outcome) = self.recall(txn, begun)?.filter(|_| SpanRule::FinishIsRecalled.holds()) {
+            return Ok(outcome);
+        }
+        if self.must_wait(txn, proposal.now)
+            && let Some(outcome) = self.blocked()
+        {
+            return Ok(outcome);
+        }
+        self.head.dedup.expire(&mut self.rows, begun).map_err(Interrupt::Failed)?;
+        let outcome = match self.finish(finish, proposal, format) {
+            Err(Interrupt::Refused(refusal)) => refusal.encode(format),
+            finished => finished?.encode(),
+        };
+        self.head.dedup.record(&mut self.rows, txn, begun, &outcome);
+        Ok(outcome)
+    }
+
+    fn finish(&mut self, finish: Finish, proposal: &Proposal, format: Format) -> Step<Outcome, R> {
+        let Finish { holder, version, fingerprint, places, others } = finish;
+        let least = others.iter().map(|(.., results)| results.version).fold(version, u64::max);
+        let floor = self.floor;
+        if SpanRule::FinishIsAboveItsLocks.holds() {
+            self.floor = floor.max(least.saturating_sub(1));
+        }
+        let worked_out = self.work_out(proposal, format);
+        self.floor = floor;
+        let (draft, own) = worked_out?;
+        let parts = others.iter().map(|(_, places, results)| (&places[..], results));
+        let whole = Committed::join(draft.version, fingerprint, parts.chain([(&places[..], &own)]));
+        // Each node that runs the commit has its own stamp, and each participant keeps the first Lock that it gets.
+        let Some(whole) = whole.filter(Committed::has_one_request_time) else {
+            return Ok(Outcome::Cancelled);
+        };
+        self.adopt(draft, proposal.now)?;
+        if !others.is_empty() {
+            let (others, commit) =
+                (others.iter().map(|it| it.0).collect(), Some((whole.version, fingerprint)));
+            self.head.note_shared_commit();
+            self.unfinished().records.push(holder.txn);
+            self.put(layout::record_row(holder.txn), Some(Record { holder, others, commit }.encode()))?;
+        }
+        Ok(Outcome::Committed(whole))
     }
 
     fn record(&mut self, txn: TxnId) -> Step<Option<Record>, R> {
