@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 use quorate_call::errors;
 use quorate_entity::{Commit, Outcome};
 use quorate_node::{Error, STOPPED};
-use quorate_protocol::{GroupId, NodeId, Txn};
+use quorate_protocol::{GroupId, NodeId, Txn, TxnId};
 use quorate_txn::spanning::settle_listed;
 use quorate_txn::{Fate, Issuer};
 use quorate_worker::CommitRequest;
@@ -153,13 +153,14 @@ impl Call<'_> {
                 .filter(|it| Fate::of(it) == Fate::Committed)
                 .ok_or_else(errors::of_another_gateway);
         };
+        let name = (handle.id, handle.begun);
         let mut outcome =
-            match (self.cancel(handle, self.fence_group(handle, home), 0, patience).await?, written) {
-                (Outcome::Referred(group), _) => self.cancel(handle, group, results, patience).await?,
+            match (self.cancel(name, self.fence_group(handle, home), 0, patience).await?, written) {
+                (Outcome::Referred(group), _) => self.cancel(name, group, results, patience).await?,
                 // A quiet group remembers for longer than a fence does. But if it has never seen the transaction, that
                 // may have committed in another group.
                 (Outcome::Forgotten, Some(group)) => {
-                    match self.cancel(handle, group, results, patience).await? {
+                    match self.cancel(name, group, results, patience).await? {
                         Outcome::Cancelled => Outcome::Forgotten,
                         outcome => outcome,
                     }
@@ -167,7 +168,7 @@ impl Call<'_> {
                 (outcome, _) => outcome,
             };
         if let Outcome::Referred(primary) = outcome {
-            outcome = self.cancel(handle, primary, results, patience).await?;
+            outcome = self.cancel(name, primary, results, patience).await?;
         }
         self.learn(handle, &outcome);
         Ok(outcome)
@@ -181,24 +182,24 @@ impl Call<'_> {
         results: usize,
         patience: Patience,
     ) -> Result<Outcome, Status> {
-        let cancel = async |group, id| self.cancel(Handle { id, ..handle }, group, results, patience).await;
+        let cancel = async |group, id| self.cancel((id, handle.begun), group, results, patience).await;
         settle_listed(listed, handle.id, cancel).await
     }
 
     /// Asks one group's log about a transaction. If that log has not seen it, it never will take it.
     async fn cancel(
         &self,
-        handle: Handle,
+        (id, begun): (TxnId, u64),
         group: GroupId,
         results: usize,
         patience: Patience,
     ) -> Result<Outcome, Status> {
         let unknown = |error| errors::failed(error, errors::MAY_STILL_COMMIT);
         self.node.confirmed_stamp(self.deadline).await.map_err(unknown)?;
-        if handle.begun > self.node.running_time() + MAX_SKEW {
+        if begun > self.node.running_time() + MAX_SKEW {
             return Err(unknown(Error::Unavailable { why: errors::NOT_BEGUN.into(), sent: true }));
         }
-        let txn = Txn { tenant: self.tenant, ..Commit::cancel(handle.id, handle.begun).into_txn() };
+        let txn = Txn { tenant: self.tenant, ..Commit::cancel(id, begun).into_txn() };
         let mut request =
             CommitRequest { group, txn, is_prepaid: false, max_result_bytes: results, origin: None };
         let give_up = match patience {

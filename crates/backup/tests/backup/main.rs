@@ -6,7 +6,7 @@ mod world;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use quorate_backup::{Backup, Chain, Error, Location, Point};
+use quorate_backup::{Backup, Chain, Error, Location, Point, partners_since};
 use quorate_protocol::Shard;
 use world::{World, read_all};
 
@@ -56,6 +56,27 @@ fn transactions_over_several_groups_are_read_back_whole_wherever_each_shard_ends
     world.complete();
     assert_eq!(entities(&world, None), 40);
     world.verify().unwrap();
+}
+
+#[test]
+fn a_transaction_that_ends_with_a_finish_is_read_back_whole_and_names_its_partners() {
+    let mut world = World::new(3, None);
+    world.closes = true;
+    let first = world.complete();
+    for message in 1..=10 {
+        let (primary, other, version) = world.finish_across(message, |world| {
+            let shard = world.rng.u16(..3);
+            world.round_in(shard..shard + 1, 0);
+            let end = world.backup.tally().unwrap().time;
+            for time in [None, Some(end), Some(world.rng.u64(first..=end))] {
+                let entities = world.read(time).unwrap().values().map(Vec::len).sum::<usize>();
+                assert_eq!(entities % 2, 0, "message {message}, time {time:?}");
+            }
+        });
+        world.complete();
+        let partners = |time| Vec::from_iter(partners_since(&world.backup, primary, time).unwrap());
+        assert_eq!([version - 1, version].map(partners), [vec![other], vec![]]);
+    }
 }
 
 /// Bug 2222.

@@ -12,8 +12,8 @@ use quorate_entity::pb::mutation::Operation;
 use quorate_entity::pb::property_transform::TransformType;
 use quorate_entity::pb::value::ValueType;
 use quorate_entity::{
-    Catalog, Commit, Committed, Fingerprint, Holder, MemoryRows, Mutation, ReadSet, Scope, Window, is_entity,
-    pb,
+    Catalog, Commit, Committed, Fingerprint, Finish, Holder, MemoryRows, Mutation, ReadSet, Scope, Window,
+    is_entity, pb,
 };
 use quorate_protocol::{Disk, Effort, Entry, GroupId, Shard, Slot, Txn, TxnId};
 use quorate_storage::{NOWHERE, Options, Reach, Store};
@@ -110,27 +110,20 @@ impl World {
     }
 
     pub fn apply(&self, group: GroupId, txns: impl IntoIterator<Item = Txn>) {
-        let entry = Entry { txns: txns.into_iter().collect(), ..Entry::default() };
+        self.apply_above(0, group, txns);
+    }
+
+    fn apply_above(&self, floor: u64, group: GroupId, txns: impl IntoIterator<Item = Txn>) {
+        let entry = Entry { txns: txns.into_iter().collect(), floor, ..Entry::default() };
         let head = self.store.load(group).unwrap().head.after(&entry);
         self.store.apply(group, &[entry], head).unwrap();
     }
 
     /// Gives two random users the message with this number in one transaction, and calls `between` before each of its steps.
     pub fn write_across(&mut self, message: i64, mut between: impl FnMut(&mut World)) {
-        let first = self.rng.i64(1..USERS);
-        let mutations = [first, self.rng.i64(first + 1..=USERS)].map(|user| {
-            let entity = pb::Entity { key: Some(key(user, Some(message))), ..Default::default() };
-            let upsert = pb::Mutation { operation: Some(Operation::Upsert(entity)), ..Default::default() };
-            Mutation::new(Scope::new("p", "").unwrap(), upsert, || 0).unwrap()
-        });
+        let (holder, mutations) = self.pair(message);
         let ([primary, other], fingerprint) =
             (mutations.each_ref().map(|it| it.group), Fingerprint::of(&mutations));
-        let holder = Holder {
-            txn: TxnId(self.rng.u128(..).to_be_bytes()),
-            begun: self.now,
-            primary,
-            tenant: Default::default(),
-        };
         let mut step = |group, commit: &dyn Fn(u64) -> Commit| {
             between(self);
             self.now += 1;
@@ -145,6 +138,50 @@ impl World {
         let version = step(primary, &|now| Commit::decide(holder, Committed::new(now, fingerprint)));
         step(other, &|_| Commit::resolve(holder, Some(version)));
         step(primary, &|_| Commit::clear(holder, &[other]));
+    }
+
+    /// The same, but the primary takes a Finish, which the time that rounds have closed lifts above the version that it names.
+    /// Returns the primary, the other group and the commit's version.
+    pub fn finish_across(
+        &mut self,
+        message: i64,
+        mut between: impl FnMut(&mut World),
+    ) -> (GroupId, GroupId, u64) {
+        let (holder, mutations) = self.pair(message);
+        let (fingerprint, [own, locked]) = (Fingerprint::of(&mutations), mutations);
+        let (primary, other, stamp) = (own.group, locked.group, self.now + 1);
+        let others = vec![(other, Vec::new(), Committed::new(stamp, fingerprint))];
+        let finish = Finish { holder, version: stamp, fingerprint, places: vec![0], others };
+        let mut step = |world: &mut World, group, commit: Commit| {
+            world.apply_above(world.now, group, [commit.into_txn()]);
+            world.now += 1;
+            let version = world.now;
+            between(world);
+            version
+        };
+        step(self, other, Commit::lock(holder, None, stamp, ReadSet::default(), vec![locked]));
+        let version = step(self, primary, Commit::finish(finish, stamp, ReadSet::default(), vec![own]));
+        step(self, other, Commit::resolve(holder, Some(version)));
+        step(self, primary, Commit::clear(holder, &[other]));
+        (primary, other, version)
+    }
+
+    /// A transaction that gives two random users the message with this number.
+    fn pair(&mut self, message: i64) -> (Holder, [Mutation; 2]) {
+        let first = self.rng.i64(1..USERS);
+        let mutations = [first, self.rng.i64(first + 1..=USERS)].map(|user| {
+            let entity = pb::Entity { key: Some(key(user, Some(message))), ..Default::default() };
+            let upsert = pb::Mutation { operation: Some(Operation::Upsert(entity)), ..Default::default() };
+            Mutation::new(Scope::new("p", "").unwrap(), upsert, || 0).unwrap()
+        });
+        let primary = mutations[0].group;
+        let holder = Holder {
+            txn: TxnId(self.rng.u128(..).to_be_bytes()),
+            begun: self.now,
+            primary,
+            tenant: Default::default(),
+        };
+        (holder, mutations)
     }
 
     fn transaction(&mut self, user: i64) -> (GroupId, Txn) {
