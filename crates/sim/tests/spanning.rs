@@ -59,7 +59,7 @@ fn trap(rule: SpanRule) -> (&'static str, &'static str) {
         ),
         SpanRule::ListedGroupRefersFirst => ("busy b; begin T wab; run T but refer; rollback T", DENIED),
         SpanRule::ReferralChangesTheId => {
-            ("idle; begin T wabc; run T but lock b; crash T; busy b; again T U; run U", PART)
+            ("idle; begin T wabc; run T but lock b; crash T; busy b; again T U; run U; lose U; run U", PART)
         }
         SpanRule::ReferralMeetsThePrimarysLock => {
             ("begin T wab; run T but decide; busy b; again T U; step U; run T; run U", PART)

@@ -96,6 +96,9 @@ fn run_at_random(seed: u64, has_queues: bool, has_finishes: bool) -> Result<Reac
                 1 | 2 => "idle".into(),
                 _ => format!("busy {group}"),
             });
+            if new > 0 && random.u8(..4) == 0 {
+                world.obey(&format!("again {0} {0}", new - 1));
+            }
         }
         if new == 0 || random.u8(..100) < pace {
             let mut program =
