@@ -335,7 +335,7 @@ async fn bookings_that_share_only_a_calendar_all_commit_whichever_group_decides(
     join_all((1..=60).map(|number| book(number, false))).await.into_iter().for_each(Result::unwrap);
 
     let is_over = Cell::new(false);
-    let keep_busy = async |number| {
+    let keep_busy = async |number: i64| {
         while !is_over.get() {
             _ = clients[0].commit(None, vec![event(1000 + number)]).await;
         }
