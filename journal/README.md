@@ -96,10 +96,12 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Every path that answers or checks a read](transactions/every-path-of-a-read.md). Which function proves each answer current, confirmed and free of locks.
 - [Knowing that an answer was read](transactions/knowing-that-an-answer-was-read.md)
 - [Libraries that repeat commits use a gateway](transactions/libraries-that-repeat-commits-use-a-gateway.md). A node refuses the commits that their library may send twice, unless an operator allows them.
+- [A node has one commit function](transactions/one-commit-function.md). The same steps for a gateway, a direct caller and a commit without an id.
 - [Provisional reads](transactions/provisional-reads.md). A transaction may read what has only been proposed, and the log checks the bytes that it saw.
 - [Queues](transactions/queues.md). A message waits in its sender's outbox, anybody may deliver it, and the receiver's mark makes that happen once.
 - [Reads at an earlier time](transactions/read-time.md). A `read_time` executes logged entries over a kept checkpoint, so that a write stores nothing for it.
 - [A group's rows, and indexes that hold the entity](transactions/rows-and-covering-indexes.md). A group's rows, and a listing in one scan.
+- [The busiest group of a transaction decides it, and takes no lock](transactions/the-busiest-group-decides.md). A shared calendar takes bookings that each also write a guest's group (bug 6051).
 - [The replies of one read show all of a transaction or none](transactions/the-replies-of-one-read.md)
 - [A transaction is compressed once, where it is made](transactions/transactions-are-compressed.md). What a write costs the WAN.
 - [A transaction lives at one node, and the log has the last word](transactions/transactions-at-home.md). Answers that are safe for clients which resend and retry.
