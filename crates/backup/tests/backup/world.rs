@@ -15,7 +15,7 @@ use quorate_entity::{
     Catalog, Commit, Committed, Fingerprint, Finish, Holder, MemoryRows, Mutation, ReadSet, Scope, Window,
     is_entity, pb,
 };
-use quorate_protocol::{Disk, Effort, Entry, GroupId, Shard, Slot, Txn, TxnId};
+use quorate_protocol::{Disk, Effort, Entry, GroupId, Origin, Shard, Slot, Txn, TxnId};
 use quorate_storage::{NOWHERE, Options, Reach, Store};
 use tempfile::TempDir;
 
@@ -114,8 +114,11 @@ impl World {
     }
 
     fn apply_above(&self, floor: u64, group: GroupId, txns: impl IntoIterator<Item = Txn>) {
-        let entry = Entry { txns: txns.into_iter().collect(), floor, ..Entry::default() };
-        let head = self.store.load(group).unwrap().head.after(&entry);
+        let before = self.store.load(group).unwrap().head;
+        // Only an entry that has an origin is stored with its floor.
+        let origin = (floor > 0).then(|| Origin { ballot: Default::default(), follows: before.lineage });
+        let entry = Entry { txns: txns.into_iter().collect(), origin, floor, ..Entry::default() };
+        let head = before.after(&entry);
         self.store.apply(group, &[entry], head).unwrap();
     }
 
