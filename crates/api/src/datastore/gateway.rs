@@ -22,7 +22,7 @@ use quorate_route::{Error, WriteLife};
 use quorate_txn::home::Writes;
 use quorate_txn::{Fate, Issuer, Report, Step, Ticket};
 use quorate_worker::uptime;
-use tonic::{Code, Status};
+use tonic::Status;
 
 use super::fence::Patience;
 use super::home::Way;
@@ -67,17 +67,13 @@ impl Datastore {
         let version = errand.as_ref().and_then(|errand| *errand.version.lock());
         let fate = match errand {
             Some(errand) => *errand.fate.lock(),
-            None if needs.groups_to_pay_for > 0 => match result.as_ref().map_err(Status::code) {
-                Err(Code::Unavailable) if !self.router.is_cut_off() => Fate::Deferred,
-                _ => Fate::Nothing,
-            },
             None if method.writes() => Fate::Unknown,
             None => Fate::Nothing,
         };
         match result {
             Ok(reply) => {
                 let source = method.reads().then(|| self.router.only_source_since(began)).flatten();
-                Answer { result: Ok(reply), report: Report { fate, ticket }, source, version }
+                Answer { result: Ok(reply), report: Report { fate, ticket }, source, version, refusal: None }
             }
             Err(status) => Answer { report: Report { fate, ticket: None }, ..Answer::refusal(status) },
         }

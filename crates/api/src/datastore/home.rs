@@ -8,7 +8,7 @@ use quorate_call::errors;
 use quorate_entity::{Bustle, Check, Commit, Format, Heed, Holder, Outcome, Read, ReadSet};
 use quorate_node::Error;
 use quorate_protocol::{GroupId, Tenant, Txn, TxnId};
-use quorate_route::{FREE_GROUPS, WRITE_LIFE};
+use quorate_route::WRITE_LIFE;
 use quorate_txn::home::{self, Writes};
 use quorate_txn::spanning::{Checked, Claim, Committer, Failure, Logs, Plan, States};
 use quorate_txn::{Fate, Reads};
@@ -151,7 +151,7 @@ impl home::Home for Home<'_> {
             return errors::verdict(abort).map(drop);
         }
         // The refusal of one step would waste all the others.
-        let admitted = worker.prepay_commits(tenant, FREE_GROUPS.min(plan.others().len() + 1)).await;
+        let admitted = worker.prepay_commits(tenant, plan.others().len() + 1, deadline).await;
         self.end.set(deadline.min(Instant::now() + WRITE_LIFE));
         admitted.map_err(|why| self.call.refusal(why))
     }
