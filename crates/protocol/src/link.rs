@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::ceiling::Ceilings;
 use crate::context::Env;
 use crate::dense_map::DenseMap;
 use crate::host::fitness::{Silences, Vigour};
@@ -35,6 +36,9 @@ pub(crate) struct Link {
     /// When the session began, if there is one.
     pub since: Option<Instant>,
     pub lease: Lease,
+    pub ceilings: Ceilings,
+    /// The floor that the peer has pushed in this session, for all its shards.
+    pub floor: u64,
     last_ping: Instant,
     next_ping: Instant,
     /// The newest pong of this session, and when it came.
@@ -44,6 +48,8 @@ pub(crate) struct Link {
     round_trip: Duration,
     pub pressure: Pressure,
     was_healthy: bool,
+    /// The last tick at which the peer was healthy.
+    pub healthy_at: Instant,
     /// How many of the slots that this node has proposed lately had to wait for the peer.
     waits: u32,
     /// As in [`Writer::proposals_beyond`](crate::writer::Writer::proposals_beyond), for what this session has been told.
@@ -94,8 +100,8 @@ impl Link {
         self.pong.as_ref().is_some_and(|&(_, at)| now.since(at) < SILENCE)
     }
 
-    /// Whether commits are being shed for this link or for the cores. The queue will then soon be short again, and to move leaders and
-    /// end leases would only add to it. Script: leases/full_links_keep_their_leases_and_leaders
+    /// Whether commits are being shed for this link or for the cores. The queue will then soon be short again, and to move leaders
+    /// would only add to it. Script: leases/full_links_keep_their_leases_and_leaders
     fn is_draining(&self, expects_queues: bool) -> bool {
         expects_queues || self.health().is_some_and(|health| health.are_links_full)
     }
@@ -115,7 +121,11 @@ impl Link {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Links {
     pub all: DenseMap<NodeId, Link>,
-    next_round: u64,
+    pub next_round: u64,
+    /// The last ceiling that this node has named, if it obeys one (`ceiling.rs`).
+    pub ceiling: Option<u64>,
+    /// The highest floor that any of its replicas has had.
+    pub highest_floor: u64,
     /// How many slots this node has proposed lately.
     pub proposed: u32,
     resigned: bool,
@@ -189,7 +199,7 @@ impl Links {
             if link.since.take().is_some() {
                 self.unsettled_until = now + SETTLES_IN;
             }
-            (link.pong, link.clock) = (None, None);
+            (link.pong, link.clock, link.ceilings, link.floor) = Default::default();
             link.lease.end_session();
         }
         self.are_healthy = false;
@@ -211,7 +221,7 @@ impl Links {
         }
     }
 
-    fn ping_now(&mut self) {
+    pub fn ping_now(&mut self) {
         self.next_ping = Instant::default();
         self.all.values_mut().for_each(|link| link.next_ping = Instant::default());
     }
@@ -289,6 +299,7 @@ impl Links {
         let sample = now.since(pong.ping.sent);
         link.round_trip = link.round_trip().map_or(sample, |old| sample.min((old * 15 + sample) / 16));
         link.pressure.observe(pong.ping.sent, sample);
+        link.ceilings.on_pong(pong.ping.round);
         if !self.resigned {
             link.lease.hold(pong.ping.sent, Duration::from_millis(pong.grant_ms.into()));
         }
@@ -300,7 +311,7 @@ impl Links {
 }
 
 impl Env {
-    /// Script: leases/saturated_regions_keep_their_leases_and_leaders
+    /// Script: leases/saturated_regions_keep_their_leaders
     pub fn are_cores_short(&self) -> bool {
         self.now < self.links.short_until
     }
@@ -353,6 +364,7 @@ impl Env {
     }
 
     pub fn send_due_pings(&mut self) {
+        self.tell_ceiling();
         let Env { now, settings, links, .. } = self;
         // The longer interval must leave a margin before the peer would seem late, or its grant would run out.
         let limit = settings.suspect_after.min(settings.lease) * 3 / 4;
@@ -385,7 +397,7 @@ impl Env {
         let Some(link) = self.links.all.get_mut(peer) else { return };
         let is_draining = link.is_draining(expects_queues);
         let grant = if is_draining { crate::LONGEST_LEASE.min(2 * grant) } else { grant };
-        link.has_resigned = ping.resigned;
+        (link.has_resigned, link.ceilings.has_answered) = (ping.resigned, true);
         if ping.resigned {
             link.lease.peer_resigned();
         } else if !grant.is_zero() {
@@ -427,7 +439,29 @@ impl Env {
         });
         let suspended =
             reported || self.links.get(peer).is_some_and(|link| link.lease.is_suspended(self.now));
-        self.settings.lease_policy != LeasePolicy::None && self.is_healthy(peer) && !suspended
+        self.settings.lease_policy != LeasePolicy::None
+            && self.is_healthy(peer)
+            && !self.is_later_than_majority(peer)
+            && !suspended
+    }
+
+    /// For how long the nearest majority has left this node's pings unanswered, if it is in reach.
+    pub fn delay_of_majority(&self) -> Option<Duration> {
+        let mut heard = self.quorum().each(|region| (region == self.me.region).then_some(self.now));
+        for (peer, link) in self.links.all.iter().filter(|(_, link)| link.is_reachable(self.now)) {
+            heard[peer.region.index()] = heard[peer.region.index()].max(link.heard_until());
+        }
+        heard.sort_unstable();
+        heard[self.quorum().spare()].map(|until| self.now.since(until))
+    }
+
+    /// Whether the peer's votes would hold a write up for long after it has its majority. A queue that delays all peers alike does not.
+    /// Script: leases/a_peer_that_is_later_than_the_majority_gets_no_lease
+    fn is_later_than_majority(&self, peer: NodeId) -> bool {
+        let delay = self.links.get(peer).and_then(Link::heard_until).map(|until| self.now.since(until));
+        delay.filter(|&delay| delay >= self.settings.suspect_after).is_some_and(|delay| {
+            self.delay_of_majority().is_some_and(|usual| delay > usual + self.settings.lease / 2)
+        })
     }
 
     fn health(&self) -> Health {
@@ -462,13 +496,8 @@ impl Env {
     /// Losing its lease slows every read at the peer. So if only this link is bad and few slots wait, the
     /// grants go on, and the peer's region is dropped from those groups' lease regions instead.
     pub fn suspend_grants(&mut self, peer: NodeId) {
-        // Reads without a lease cost several times as much, so they would overload a peer that has no room.
-        // Script: leases/a_peer_without_room_keeps_its_lease
-        let is_strained = |it: &Link| {
-            it.is_draining(self.expects_queues()) || it.health().is_some_and(|health| !health.has_room)
-        };
-        let is_excused = |it: &Link| it.pressure.is_of_cores || (is_strained(it) && self.is_healthy(peer));
-        if self.links.get(peer).is_some_and(is_excused) {
+        // Its grants are being withheld already, and they resume as soon as it has caught up.
+        if self.is_healthy(peer) && self.is_later_than_majority(peer) {
             return;
         }
         let can_drop = self.settings.lease_policy == LeasePolicy::Adaptive && self.is_cut_from(peer);
@@ -498,13 +527,16 @@ impl Env {
         for (peer, link) in self.links.all.iter_mut() {
             let healthy = link.is_healthy(now, self.settings.suspect_after, expects_queues);
             self.links.are_healthy &= healthy;
+            if healthy {
+                link.healthy_at = now;
+            }
             link.pressure.is_of_cores = are_cores_short && link.is_reachable(now);
             if std::mem::replace(&mut link.was_healthy, healthy) != healthy {
                 self.out.notices.push(Notice::Health { peer, healthy });
             }
             // A node that is unwell itself finds everybody unhealthy, which says nothing about them. Nor does
             // the silence of a peer that it no longer links to, whose penalty would otherwise never end.
-            if well && !healthy && !link.pressure.is_of_cores && now.since(link.last_ping) < UNLINKED_AFTER {
+            if well && !healthy && now.since(link.last_ping) < UNLINKED_AFTER {
                 link.lease.seen_unhealthy(now);
             }
         }

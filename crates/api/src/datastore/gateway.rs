@@ -73,7 +73,14 @@ impl Datastore {
         match result {
             Ok(reply) => {
                 let source = method.reads().then(|| self.router.only_source_since(began)).flatten();
-                Answer { result: Ok(reply), report: Report { fate, ticket }, source, version, refusal: None }
+                Answer {
+                    result: Ok(reply),
+                    report: Report { fate, ticket },
+                    source,
+                    version,
+                    refusal: None,
+                    spent: None,
+                }
             }
             Err(status) => Answer { report: Report { fate, ticket: None }, ..Answer::refusal(status) },
         }

@@ -63,6 +63,7 @@ async fn converse(
                 source: None,
                 version: None,
                 refusal: None,
+                spent: None,
             })
         };
         let reply = match (request, habit) {
