@@ -78,9 +78,13 @@ func (a account) write(m *message, raw []byte, publish func(finish func(*txn) er
 
 // sweep deletes the chunks that unfinished uploads and removed messages have left, if those are old enough at that time.
 func (a account) sweep(now time.Time) error {
-	givenUp, settled := now.Add(-longestUpload), now.Add(-longestImport).UnixMicro() // A version is a time.
+	offset, err := a.versionOffset()
+	if err != nil {
+		return err
+	}
+	givenUp, settled := now.Add(-longestUpload), now.Add(offset-longestImport).UnixMicro()
 	var uploads, leftovers []*message
-	err := a.read(func(tx *txn) (err error) {
+	err = a.read(func(tx *txn) (err error) {
 		uploads, leftovers = nil, nil
 		if _, err = tx.query(datastore.NewQuery("Upload").Ancestor(a.root), &uploads); err == nil {
 			_, err = tx.query(datastore.NewQuery("Leftover").Ancestor(a.root).FilterField("__version__", "<", settled), &leftovers)

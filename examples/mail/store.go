@@ -24,6 +24,7 @@ const patience = 90 * time.Second
 type store struct {
 	client           *datastore.Client
 	gateway, project string
+	offset           measuredOffset
 }
 
 func connect(gateway, project string) *store {
@@ -33,7 +34,7 @@ func connect(gateway, project string) *store {
 	if err != nil {
 		log.Fatal(err)
 	}
-	return &store{client, gateway, project}
+	return &store{client: client, gateway: gateway, project: project}
 }
 
 // A txn is one attempt at a transaction. It collects its writes for the commit.

@@ -217,9 +217,9 @@ impl Backup {
 
     fn read_tally(&self, name: &str) -> Result<Tally> {
         let missing = || self.bucket.damaged(name, "is missing");
-        let (tally, Appended((exceptions, serial)), Appended((dating, has_all_gaps))) =
+        let (tally, Appended((exceptions, serial)), Appended((dating, has_all_gaps)), Appended(offsets)) =
             read(&self.bucket, name, &self.seal(name))?.ok_or_else(missing)?;
-        Ok(Tally { exceptions, serial, dating, has_all_gaps, ..tally })
+        Ok(Tally { exceptions, serial, dating, has_all_gaps, offsets, ..tally })
     }
 
     /// The numbers of the tallies in [`WAITS`], in order. Each has all that the one before it says.
@@ -240,6 +240,11 @@ impl Backup {
                 all => return all,
             }
         }
+    }
+
+    /// The time of a version, for a message.
+    pub fn show_version(&self, version: u64) -> String {
+        self.tally().unwrap_or_default().show(version)
     }
 
     /// What both tallies say.
@@ -264,6 +269,7 @@ impl Backup {
                 tally.serial,
                 &tally.dating,
                 tally.has_all_gaps,
+                &tally.offsets,
             ))
         };
         let put = |tally: &Tally| {

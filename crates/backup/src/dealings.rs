@@ -12,6 +12,7 @@ use crate::{Backup, Result, increment};
 /// The groups that have shared a transaction or a message with this one after that time, as far as the backup has its log.
 /// Of a transaction that another group has decided, only that group is known.
 pub fn partners_since(backup: &Backup, group: GroupId, time: u64) -> Result<BTreeSet<GroupId>> {
+    let time = backup.tally()?.version_at(time);
     let shard = group.shard(backup.label().shards);
     let end = backup.bucket.list(&increment::folder(shard))?.into_keys().next_back().unwrap_or(1);
     let (mut partners, mut locks, mut decided) = (BTreeSet::new(), BTreeMap::<TxnId, _>::new(), Vec::new());

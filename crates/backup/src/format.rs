@@ -1,7 +1,7 @@
 //! The stored types, all in postcard. Like every stored type they are never edited: see `docs/formats.md`.
 
 use bytes::Bytes;
-use quorate_entity::{Catalog, ProjectIndexes};
+use quorate_entity::{Catalog, Offsets, ProjectIndexes};
 use quorate_protocol::{Digest, Entry, GroupId, Slot};
 use quorate_storage::Milestone;
 use serde::{Deserialize, Serialize};
@@ -69,9 +69,12 @@ pub struct Tally {
     /// It is appended too.
     #[serde(skip)]
     pub dating: Dating,
-    /// Its gaps include those that only the increments show, since version 12 lists none. It is appended last.
+    /// Its gaps include those that only the increments show, since version 12 lists none. It is appended too.
     #[serde(skip)]
     pub has_all_gaps: bool,
+    /// Those of the cluster. All other times in a backup are versions. They are appended last.
+    #[serde(skip)]
+    pub offsets: Offsets,
 }
 
 /// How a backup's times, which are versions, stand to what clocks show.

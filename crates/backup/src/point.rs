@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Mutex;
 
-use quorate_entity::{Catalog, ProjectIndexes};
+use quorate_entity::{Catalog, Offsets, ProjectIndexes};
 use quorate_protocol::{GroupId, Shard};
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +19,7 @@ const OWN_GROUPS: &[u8] = b"quorate ";
 /// What to read of a backup. It gives the same groups for ever, however the backup grows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Point {
-    /// Each group is read at its last version up to this time, or else as the increments leave it.
+    /// Each group is read at its last version up to this one, or else as the increments leave it.
     pub time: Option<u64>,
     /// The last increment that counts, by shard. Other shards cannot be read.
     pub ends: BTreeMap<u16, u64>,
@@ -38,6 +38,9 @@ pub struct Seed {
     pub catalog: Catalog,
     /// Those of single projects.
     pub project_indexes: ProjectIndexes,
+    /// The old cluster's offsets.
+    #[serde(default)]
+    pub offsets: Offsets,
 }
 
 impl Origin {
@@ -75,14 +78,16 @@ impl Point {
             );
             return Err(Error::Refused(why));
         }
+        let time = time.map(|time| tally.version_at(time));
         if let Some(time) = time.filter(|&time| time > tally.end()) {
-            let (asked, end) = (show_time(time), show_time(tally.end()));
+            let (asked, end) = (tally.show(time), tally.show(tally.end()));
             return Err(Error::Refused(format!(
                 "the backup at {url} ends at {end}, which is before {asked}"
             )));
         }
         let has_time = |&&(begin, end): &&(u64, u64)| time.is_some_and(|time| begin < time && time < end);
-        if let Some(&(begin, end)) = tally.dating.undated.iter().find(has_time) {
+        if let Some(&period) = tally.dating.undated.iter().find(has_time) {
+            let (begin, end) = tally.offsets.times_of(period);
             let (begin, end) = (show_time(begin), show_time(end));
             return Err(Error::Refused(format!(
                 "the backup at {url} lacks the history between {begin} and {end}, since a wrong date gave the writes of that \

@@ -6,7 +6,6 @@ use quorate_protocol::{GroupId, Slot};
 use quorate_storage::{Milestone, Replay};
 
 use crate::format::Piece;
-use crate::show_time;
 
 /// A group as a backup has it.
 pub struct Restored {
@@ -26,8 +25,8 @@ pub struct Restored {
 pub enum Flaw {
     /// Its file is at fault, for this reason.
     Wrong(String),
-    /// The backup does not know the group's state at that time.
-    Gap(String),
+    /// The backup does not know the group's state between these versions.
+    Gap(GroupId, [u64; 2]),
 }
 
 /// What the indexes say of the increment that a piece is from.
@@ -90,10 +89,7 @@ impl Rebuild {
                 let has_turned = gap_after > 0 && version != former && version <= former.max(gap_after);
                 let known_from = if has_turned { span.until.max(version) } else { version };
                 if !self.is_done && known_from > self.time {
-                    let (before, after) = (show_time(gap_after), show_time(known_from));
-                    return Err(Flaw::Gap(format!(
-                        "the backup lacks the history of group {group} between {before} and {after}. Choose a --time outside that"
-                    )));
+                    return Err(Flaw::Gap(group, [gap_after, known_from]));
                 }
                 if !self.is_done {
                     (self.state, self.lacks_image) = (Some(Replay::new(rows, milestone)), false);

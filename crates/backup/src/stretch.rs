@@ -13,7 +13,7 @@ use crate::format::{Base, Chapter, Listing, Piece};
 use crate::increment::{self, Increment};
 use crate::link::block_on;
 use crate::rebuild::{Flaw, Rebuild, Span};
-use crate::{Backup, Error, MAX_SKEW_MICROS, Restored, Result, Survey, show_time};
+use crate::{Backup, Error, MAX_SKEW_MICROS, Restored, Result, Survey};
 
 const BLOCKS_AT_ONCE: usize = 64;
 /// The times that cut nothing off.
@@ -134,8 +134,10 @@ impl Search<'_> {
                         "the backup lacks the history of shard {} between {} and {}, since one of its files could not be read. \
                          Choose a --time outside that",
                         self.shard.0,
-                        show_time(complete),
-                        again.map_or("the end of a new copy".into(), |base| show_time(base.time))
+                        self.backup.show_version(complete),
+                        again.map_or("the end of a new copy".into(), |base| self
+                            .backup
+                            .show_version(base.time))
                     ))),
                 };
             }
@@ -164,7 +166,8 @@ impl Stretch {
         })?;
         let base = wanted.map_or(Ok(oldest), |time| {
             bases.iter().rfind(|base| base.time <= time).ok_or_else(|| {
-                let (url, begin, asked) = (&backup.bucket.url, show_time(oldest.time), show_time(time));
+                let (url, begin, asked) =
+                    (&backup.bucket.url, backup.show_version(oldest.time), backup.show_version(time));
                 Error::Refused(format!("the backup at {url} begins at {begin}, which is after {asked}"))
             })
         })?;
@@ -294,7 +297,12 @@ impl Stretch {
     fn explain(&self, backup: &Backup, file: usize, flaw: Flaw) -> Error {
         match flaw {
             Flaw::Wrong(problem) => backup.bucket.damaged(&self.increments[file].name, problem),
-            Flaw::Gap(why) => Error::Refused(why),
+            Flaw::Gap(group, gap) => {
+                let [before, after] = gap.map(|it| backup.show_version(it));
+                Error::Refused(format!(
+                    "the backup lacks the history of group {group} between {before} and {after}. Choose a --time outside that"
+                ))
+            }
         }
     }
 

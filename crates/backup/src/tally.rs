@@ -45,6 +45,32 @@ impl Tally {
         if self.end() > self.written && self.dating.asked > 0 { self.dating.asked } else { self.end() }
     }
 
+    /// The time of a version, in RFC 3339.
+    pub fn show(&self, version: u64) -> String {
+        crate::show_time(self.offsets.time_of(version))
+    }
+
+    /// The version that an operator means by a time. If the clocks have shown that twice, it is the later one, unless only the earlier
+    /// one is known to have passed while the backup ran. A time that is yet to come may be a version.
+    pub fn version_at(&self, time: u64) -> u64 {
+        let crate::Dating { leaps, undated, .. } = &self.dating;
+        let has_passed = |&version: &u64| {
+            (self.earliest.unwrap_or(0)..=self.end()).contains(&version)
+                && !leaps.iter().chain(undated).any(|&(begin, end)| begin < version && version < end)
+        };
+        let versions = || self.offsets.versions_at(time);
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        let given =
+            self.offsets.as_version(time).filter(|&it| now + crate::MAX_SKEW_MICROS < it && it <= self.end());
+        versions().find(has_passed).or(given).or(versions().next()).unwrap_or(time)
+    }
+
+    /// Takes the cluster's offsets. A leap that a rise has cut short was that of a wrong date.
+    pub fn date_by(&mut self, offsets: quorate_entity::Offsets) {
+        offsets.corrections().for_each(|version| self.note_lead(version));
+        self.offsets = offsets;
+    }
+
     /// Moves the end on.
     pub fn reach(&mut self, end: u64) {
         let (before, end) = (self.end(), end.max(self.end()));

@@ -231,8 +231,9 @@ pub fn conclude(method: Method, ending: Ending, last: Result<Message, Status>) -
         Ending::AsHeard => return last,
         Ending::RolledBack => return Ok(Message::of(&pb::RollbackResponse {})),
         Ending::CommittedNothing(time) => {
-            let reply =
-                Results::default().into_message(true, time).expect("it has no parts that could change");
+            let reply = Results::default()
+                .into_message(true, time, &Default::default())
+                .expect("it has no parts that could change");
             return Ok(reply);
         }
         // A home that has ended the transaction has said why.

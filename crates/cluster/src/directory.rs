@@ -3,17 +3,19 @@
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
+use quorate_entity::Offsets;
 use quorate_protocol::{NodeId, Shard};
 
 use crate::{ClusterMap, Member};
 
 /// The newest map that a node has heard of.
-pub struct Directory(ArcSwap<ClusterMap>);
+pub struct Directory(ArcSwap<ClusterMap>, ArcSwap<Offsets>);
 
 impl Directory {
     /// A directory that holds this map until it is replaced.
     pub fn new(map: ClusterMap) -> Arc<Directory> {
-        Arc::new(Directory(ArcSwap::from_pointee(map)))
+        let offsets = ArcSwap::from_pointee(map.offsets());
+        Arc::new(Directory(ArcSwap::from_pointee(map), offsets))
     }
 
     /// The present map.
@@ -21,8 +23,14 @@ impl Directory {
         self.0.load_full()
     }
 
+    /// Its [`ClusterMap::offsets`], which every stamp needs.
+    pub fn offsets(&self) -> impl std::ops::Deref<Target = Arc<Offsets>> + use<> {
+        self.1.load()
+    }
+
     /// Replaces the map. The caller has checked [`ClusterMap::can_follow`], and stored the new one.
     pub fn replace(&self, map: Arc<ClusterMap>) {
+        self.1.store(Arc::new(map.offsets()));
         self.0.store(map);
     }
 

@@ -18,6 +18,7 @@ mod map;
 #[cfg(test)]
 mod model;
 mod moves;
+mod offsets;
 mod placement;
 mod salvage;
 pub mod testing;

@@ -60,6 +60,7 @@ mod lookup;
 mod mask;
 mod message;
 mod meter;
+mod offsets;
 mod ordered;
 mod packed_list;
 mod query;
@@ -96,6 +97,7 @@ pub use layout::{
 pub use limits::MAX_ENCODED_ENTITY_BYTES;
 pub use message::wire::put_bytes;
 pub use meter::{Meter, Pauses, Signal, Stopped};
+pub use offsets::Offsets;
 pub use query::{Batch, Continuation, CursorNote, Explain, Habits, Overlap, Rest, global, with_metrics};
 pub use queue::{Backlog, OutboxPage, Parcel, Position};
 pub use read::{

@@ -184,7 +184,7 @@ pub fn masked<'a>(mask: Option<&Mask>, row: &'a [u8], meter: &Meter) -> Result<C
     let stored = Stored::parse(row)?;
     let mut part = stored::key_only(stored.encoded_key()?);
     let _ = select(&mask.0, 0, stored.entity, meter, &mut part);
-    Ok(Cow::Owned(Stored::encode(&part, stored.version, stored.created()?).into()))
+    Ok(Cow::Owned(stored.with_entity(&part)?.into()))
 }
 
 /// Appends the properties of an encoded `Entity` that `paths` name, without decoding them. The entity is

@@ -105,6 +105,9 @@ pub struct ScanGroupsResponse {
     /// The answer to `marks_of`. It is missing until the cluster has been upgraded to version 14.
     #[prost(message, optional, tag = "8")]
     pub marks: Option<Marks>,
+    /// A group's `version` plus this is the `read_time` that shows its state.
+    #[prost(uint64, tag = "9")]
+    pub version_to_time: u64,
 }
 
 /// How far a group has taken the messages of each group that has ever sent it one.
@@ -127,7 +130,7 @@ pub struct ScannedGroup {
     /// All its entities in the order of their keys, or else none. Then an ancestor query gets them.
     #[prost(message, repeated, tag = "2")]
     pub entities: Vec<pb::EntityResult>,
-    /// If they were too large, its version. A query with that as its `read_time` shows the same state.
+    /// If they were too large, its version. A query shows the same state at the `read_time` that `version_to_time` gives.
     #[prost(uint64, tag = "3")]
     pub version: u64,
 }

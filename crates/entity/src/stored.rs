@@ -26,15 +26,26 @@ pub const DAMAGED: Corrupt = Corrupt("an entity");
 pub struct Stored<'a> {
     /// An encoded `Entity`, in [normal form](crate::value).
     pub entity: &'a [u8],
-    /// The entity's version, which is also the time of its last change, in microseconds.
+    /// The entity's version. Less its [offset](crate::Offsets), that is the time of its last change, in microseconds.
     pub version: u64,
+    update_time: &'a [u8],
     create_time: &'a [u8],
 }
 
 impl<'a> Stored<'a> {
-    /// Makes the row of an encoded `Entity`, in one allocation of exactly its size.
+    /// Makes the row of an encoded `Entity` whose update time is its version.
     pub fn encode(entity: &[u8], version: u64, created: u64) -> Bytes {
-        let (updated, created) = (timestamp(version), timestamp(created));
+        Stored::encode_dated(entity, version, [created, version])
+    }
+
+    /// Makes the row of another encoded `Entity` that has this one's version and times.
+    pub fn with_entity(self, entity: &[u8]) -> Result<Bytes, Corrupt> {
+        Ok(Stored::encode_dated(entity, self.version, [self.created()?, self.updated()?]))
+    }
+
+    /// Makes the row of an encoded `Entity` that was created and last changed at these times, in one allocation of exactly its size.
+    pub fn encode_dated(entity: &[u8], version: u64, times: [u64; 2]) -> Bytes {
+        let [created, updated] = times.map(timestamp);
         let size = delimited_size(ENTITY, entity.len())
             + wire::number_size(VERSION, version)
             + delimited_size(UPDATE_TIME, wire::timestamp_size(updated))
@@ -52,14 +63,23 @@ impl<'a> Stored<'a> {
         let mut rest = row;
         let entity = take_delimited(&mut rest, ENTITY).ok_or(DAMAGED)?;
         let Ok(Some((VERSION, Field::Number(version)))) = take_field(&mut rest) else { return Err(DAMAGED) };
-        take_delimited(&mut rest, UPDATE_TIME).ok_or(DAMAGED)?;
-        Ok(Stored { entity, version, create_time: take_delimited(&mut rest, CREATE_TIME).ok_or(DAMAGED)? })
+        let update_time = take_delimited(&mut rest, UPDATE_TIME).ok_or(DAMAGED)?;
+        Ok(Stored {
+            entity,
+            version,
+            update_time,
+            create_time: take_delimited(&mut rest, CREATE_TIME).ok_or(DAMAGED)?,
+        })
     }
 
     /// When the entity was created, in microseconds since 1970.
     pub fn created(self) -> Result<u64, Corrupt> {
-        let time = wire::timestamp(self.create_time).map_err(damaged)?;
-        micros(time).try_into().map_err(|_| DAMAGED)
+        decode_time(self.create_time)
+    }
+
+    /// When it was last changed.
+    pub fn updated(self) -> Result<u64, Corrupt> {
+        decode_time(self.update_time)
     }
 
     /// The entity's encoded `Key`.
@@ -71,6 +91,10 @@ impl<'a> Stored<'a> {
     pub fn key(self) -> Result<Key<'a>, Corrupt> {
         Key::parse(self.encoded_key()?).map_err(damaged)
     }
+}
+
+fn decode_time(encoded: &[u8]) -> Result<u64, Corrupt> {
+    micros(wire::timestamp(encoded).map_err(damaged)?).try_into().map_err(|_| DAMAGED)
 }
 
 /// Stored entities are regular, so one that is not has been damaged.

@@ -1,6 +1,6 @@
 //! The two clocks that stamp transactions.
 //!
-//! Versions and update times follow the *wall clock*. A stamp from the future stays in a group's versions, so a node
+//! Update times follow the *wall clock*, and so do versions, at the cluster's [offset](quorate_entity::Offsets). A stamp from the future stays in a group's versions, so a node
 //! stamps transactions only with a time that a majority of the regions has confirmed recently. See
 //! journal/network/a-stamp-needs-a-majority.md.
 //!
@@ -16,12 +16,15 @@ use std::sync::atomic::{AtomicI64, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use quorate_cluster::Directory;
+use quorate_protocol::version::Feature;
 use quorate_protocol::{Instant, PerRegion, Quorum, RegionId};
 use quorate_storage::Store;
 use quorate_transport::micros_since_1970;
 use quorate_worker::boot_clock as now;
 use serde::{Deserialize, Serialize};
 
+use crate::dates::Dates;
 use crate::stalled::Stalls;
 use crate::{Error, disk};
 
@@ -41,6 +44,9 @@ const STORE_EVERY_US: u64 = 20_000_000;
 const STORED_AS: &str = "time";
 /// How often a node looks whether it has a time to store.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// After the clocks have been put right, commits wait this long for the offset to rise.
+const MAX_WAIT_FOR_RISE: Duration = Duration::from_secs(6);
+const LOOK_FOR_RISE_EVERY: Duration = Duration::from_millis(20);
 
 /// What a node tells its peers about the time, in microseconds since 1970.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -60,6 +66,8 @@ pub struct Reading {
 pub struct WallClock {
     at_boot: u64,
     quorum: Quorum,
+    /// It has the offset that stamps add to the time.
+    directory: Option<Arc<Directory>>,
     state: Mutex<State>,
     /// Copies of those three fields of the state, which requests read without its lock. Zero stands for never.
     correction: AtomicI64,
@@ -188,7 +196,7 @@ impl WallClock {
         });
         let (correction, lead, running_offset, confirmed_at) = Default::default();
         let at_boot = micros_since_1970().saturating_sub(now().0);
-        WallClock { at_boot, quorum, state, correction, lead, running_offset, confirmed_at }
+        WallClock { at_boot, quorum, directory: None, state, correction, lead, running_offset, confirmed_at }
     }
 
     /// Goes on from the times that the node had stored.
@@ -209,8 +217,17 @@ impl WallClock {
     }
 
     /// The best estimate of the time, whether or not it is confirmed.
-    pub fn read(&self) -> u64 {
+    pub fn time(&self) -> u64 {
         (self.at_boot + now().0).saturating_add_signed(self.correction.load(SeqCst))
+    }
+
+    /// The stamp for that time. Versions, floors and closed times are all counted like this.
+    pub fn read(&self) -> u64 {
+        self.stamp_and_offset(self.time()).0
+    }
+
+    fn stamp_and_offset(&self, time: u64) -> (u64, u64) {
+        self.directory.as_ref().map(|it| it.offsets()).map_or((time, 0), |it| (it.stamp(time), it.present()))
     }
 
     /// This node's answer to a peer that asks for the time.
@@ -220,7 +237,7 @@ impl WallClock {
         Reading {
             system,
             shown: micros_since_1970(),
-            confirmed: self.confirmed(),
+            confirmed: self.confirmed_time(),
             running: state.running_time(now()),
         }
     }
@@ -234,12 +251,21 @@ impl WallClock {
         if is_nearer || current < 0 || state.confirmed_at.is_none() { current } else { 0 }
     }
 
-    /// The time, if a majority of the regions has confirmed it recently.
+    /// The stamp, if a majority of the regions has confirmed the time recently.
     pub fn confirmed(&self) -> Option<u64> {
+        self.confirmed_with_offset().map(|(stamp, _)| stamp)
+    }
+
+    /// The same, and the offset that is in it.
+    pub fn confirmed_with_offset(&self) -> Option<(u64, u64)> {
+        self.confirmed_time().map(|time| self.stamp_and_offset(time))
+    }
+
+    fn confirmed_time(&self) -> Option<u64> {
         let confirmed_at = Instant(self.confirmed_at.load(SeqCst));
         let is_recent = confirmed_at.0 > 0 && is_within(VALID_FOR_US, confirmed_at, now());
         // A cluster of one region is its own majority.
-        (is_recent || self.quorum == Quorum::ONE).then(|| self.read())
+        (is_recent || self.quorum == Quorum::ONE).then(|| self.time())
     }
 
     /// The same, but no later than what a majority of all clocks show. With regions out of reach, a minority can put the confirmed time ahead.
@@ -305,6 +331,7 @@ impl WallClock {
 /// A node's [`WallClock`], and the waiting for its confirmation.
 pub struct Clock {
     pub wall: WallClock,
+    pub dates: Dates,
     node_name: String,
     pub stalls: Stalls,
 }
@@ -316,8 +343,10 @@ impl Clock {
         node_name: String,
         stalls: Stalls,
         store: Arc<Store>,
+        directory: Arc<Directory>,
     ) -> quorate_storage::Result<Arc<Clock>> {
-        let clock = Arc::new(Clock { wall: WallClock::new(quorum), node_name, stalls });
+        let wall = WallClock { directory: Some(directory), ..WallClock::new(quorum) };
+        let clock = Arc::new(Clock { wall, dates: Dates::load(store.clone())?, node_name, stalls });
         if let Some(times) = store.local_value(STORED_AS)? {
             clock.wall.resume(times, now());
         }
@@ -340,7 +369,7 @@ impl Clock {
     async fn keep_storing(self: Arc<Self>, store: Arc<Store>) {
         let mut due = 0;
         loop {
-            if let Some(wall) = self.wall.confirmed()
+            if let Some(wall) = self.wall.confirmed_time()
                 && let running = self.wall.running_time()
                 && running >= due
             {
@@ -351,6 +380,30 @@ impl Clock {
                 due = running + STORE_EVERY_US;
             }
             tokio::time::sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// See [`Node::stamp_to_use`](crate::Node::stamp_to_use).
+    pub async fn stamp_to_use(&self, deadline: std::time::Instant) -> Result<u64, Error> {
+        let stamp = self.confirmed_stamp(deadline).await?;
+        let has_dates =
+            || self.wall.directory.as_ref().is_some_and(|it| it.map().allows(Feature::VersionOffsets));
+        if self.dates.is_usual(stamp) || !has_dates() {
+            return Ok(stamp);
+        }
+        Box::pin(self.outwait_rise(deadline)).await;
+        let (stamp, offset) = self.wall.stamp_and_offset(self.wall.time());
+        Box::pin(self.dates.save(stamp, offset, 0)).await;
+        self.confirmed_stamp(deadline).await
+    }
+
+    /// If the clocks have just been put right, waits for the offset to rise. It gives up soon, since the map's shard may be down.
+    pub async fn outwait_rise(&self, deadline: std::time::Instant) {
+        while let Some((stamp, offset)) = self.wall.confirmed_with_offset()
+            && self.dates.lead_over(stamp, offset).is_some_and(|(_, known_for)| known_for < MAX_WAIT_FOR_RISE)
+            && std::time::Instant::now() < deadline
+        {
+            tokio::time::sleep(LOOK_FOR_RISE_EVERY).await;
         }
     }
 

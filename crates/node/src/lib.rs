@@ -12,6 +12,7 @@
 mod backup;
 mod clock;
 mod config;
+mod dates;
 mod disk;
 mod error;
 mod membership;

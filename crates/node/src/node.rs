@@ -127,7 +127,7 @@ impl Node {
         group.shard(self.config.cluster.shards)
     }
 
-    /// Microseconds since 1970, by the regions' median. A correction may move it backwards.
+    /// Microseconds since 1970, by the regions' median, plus the cluster's [offset](quorate_entity::Offsets). A correction may move it backwards.
     /// It may be wrong, so anything that reaches a log uses [`Node::confirmed_stamp`] instead.
     pub fn stamp(&self) -> u64 {
         self.clock.wall.read()
@@ -154,10 +154,16 @@ impl Node {
         self.clock.wall.running_time()
     }
 
-    /// The time to stamp a transaction with, in microseconds since 1970. It fails if no majority of the
+    /// A [`Node::stamp`] that can be trusted. It fails if no majority of the
     /// regions has confirmed this node's clock recently, and none does so within two seconds.
     pub async fn confirmed_stamp(&self, deadline: Instant) -> Result<u64, Error> {
         self.clock.confirmed_stamp(deadline).await
+    }
+
+    /// [`Node::confirmed_stamp`] for a commit or for closing a time. The node remembers the date, so that later versions are higher even
+    /// if it turns out wrong.
+    pub async fn stamp_to_use(&self, deadline: Instant) -> Result<u64, Error> {
+        self.clock.stamp_to_use(deadline).await
     }
 
     /// Waits up to two seconds for something that the next exchange with a majority will bring.

@@ -107,6 +107,7 @@ impl Node {
             config.name.clone(),
             Stalls { workers: workers.clone(), reachability: reachability.clone() },
             store.clone(),
+            directory.clone(),
         )?;
         let routers = workers.each().derive({
             let parts = (config.clone(), directory.clone(), reachability.clone(), transport.clone());
@@ -189,6 +190,7 @@ async fn await_confirmed_time(clock: &Clock) {
         }
         tokio::time::sleep(POLL_EVERY).await;
     }
+    clock.outwait_rise(give_up).await;
 }
 
 /// The old machines of nodes that have moved may make a majority among themselves. So a node gives every region a

@@ -36,6 +36,8 @@ pub enum Feature {
     ReadsOfMarksAndSharedCommits,
     /// A node refuses the direct commits that a client library may send twice.
     DirectCommitsAreGuarded,
+    /// The map has offsets between versions and the time, and a node stores the dates that it has used.
+    VersionOffsets,
 }
 
 impl Feature {

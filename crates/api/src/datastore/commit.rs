@@ -118,8 +118,9 @@ impl Call<'_> {
         };
         sending.await.map_err(|why| results.explain(why))?;
         self.report_version(results.version());
-        let now = self.node.stamp();
-        let reply = self.in_proportion(size, move || results.into_message(transactional, now)).await;
+        let (now, offsets) = (self.node.stamp(), self.router.offsets());
+        let reply =
+            self.in_proportion(size, move || results.into_message(transactional, now, &offsets)).await;
         reply.ok_or_else(|| errors::results_changed(self.caller.library, self.handle.is_some()))
     }
 
@@ -134,7 +135,8 @@ impl Call<'_> {
         let (router, tenant, deadline) = (self.router.clone(), self.tenant, self.deadline);
         let (caller, pass) =
             (self.caller.clone(), self.pass.filter(|_| matches!(source, Source::SingleCall(_))).cloned());
-        let (sends, commit) = (commit.sends(), commit.in_format(router.format_of_writes()));
+        let (sends, commit) =
+            (commit.sends(), commit.in_format(router.format_of_writes()).dated_by(&router.offsets()));
         let origin = self.origin();
         let sending = async move {
             let txn = if bytes > MAX_INLINE_WEIGHT {

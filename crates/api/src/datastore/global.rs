@@ -60,7 +60,12 @@ impl Call<'_> {
         // No query without an ancestor could be read at an older time, so its reply names none.
         let can_be_read =
             |&time: &u64| how == Consistency::At(time) || time >= self.oldest_time(self.node.stamp());
-        read_time::put(self.method, self.time_within(period, how, 0).filter(can_be_read), &mut body, 0);
+        read_time::put(
+            self.method,
+            self.version_within(period, how, 0).filter(can_be_read).and_then(|it| self.read_time_of(it)),
+            &mut body,
+            0,
+        );
         splice(&body, None)
     }
 }

@@ -428,7 +428,7 @@ impl Call<'_> {
     /// The time to stamp a transaction with. It is the last step before anything is sent to a log, so it
     /// also checks the caller's token again.
     async fn stamp(&self) -> Result<u64, Status> {
-        let stamp = self.node.confirmed_stamp(self.deadline).await.map_err(failed_harmlessly)?;
+        let stamp = self.node.stamp_to_use(self.deadline).await.map_err(failed_harmlessly)?;
         if let Some(pass) = self.pass {
             pass.confirm(self.deadline).await?;
         }

@@ -153,7 +153,7 @@ impl Call<'_> {
         let lock = snapshot.is_none().then_some(lock);
 
         let (how, read) = match handle.read_time {
-            Some(time) => (Box::pin(self.at(time)).await?, read),
+            Some(time) => (Box::pin(self.at_time(time)).await?, read),
             _ if handle.read_only => (Consistency::Current, read),
             _ if is_provisional => (Consistency::Provisional(handle.id), read.provisional()),
             _ if self.is_reader() => (Consistency::Current, read.observing()),

@@ -1,4 +1,4 @@
-//! `read_time`, in requests and in replies.
+//! `read_time`, in requests and in replies. Here it is converted from and to a version, which is what a time means further in.
 
 use std::time::{Duration, Instant};
 
@@ -31,7 +31,21 @@ pub(super) const BATCH_FIELD: u32 = 1;
 pub const MAX_BYTES: usize = 20;
 
 impl Call<'_> {
-    /// The consistency of a read at this time, which must be in the last hour.
+    /// The version that a client means by this `read_time`.
+    pub(super) async fn version_at(&self, time: u64) -> u64 {
+        // The offset may be about to rise. A node without a confirmed time says so when the version is used.
+        if self.node.stamp_if_confirmed().is_some() {
+            _ = self.node.stamp_to_use(self.deadline).await;
+        }
+        self.router.offsets().version_at(time, self.node.stamp())
+    }
+
+    /// The consistency of a read at a client's `read_time`.
+    pub(super) async fn at_time(&self, time: u64) -> Result<Consistency, Status> {
+        self.at(self.version_at(time).await).await
+    }
+
+    /// The consistency of a read at this version, which must be of the last hour.
     ///
     /// The read closes the time, and so puts all later versions above it. It therefore waits until a confirmed clock has got there.
     pub(super) async fn at(&self, time: u64) -> Result<Consistency, Status> {
@@ -44,8 +58,9 @@ impl Call<'_> {
         Ok(Consistency::At(time))
     }
 
-    /// The same, but it also takes the version of a group that is read, whatever this node's clock shows. A reply may have had that time.
+    /// [`Call::at_time`], but it also takes the time of a group that is read, whatever this node's clock shows. A reply may have had that time.
     pub(super) async fn at_for(&self, time: u64, wanted: &Wanted) -> Result<Consistency, Status> {
+        let time = self.version_at(time).await;
         let (refusal, reads) = match (self.at(time).await, wanted) {
             (Err(refusal), Wanted::Groups(reads)) if self.router.may_close(time) => (refusal, reads),
             (result, _) => return result,
@@ -68,7 +83,7 @@ impl Call<'_> {
     /// The consistency of a transaction's reads of several groups.
     pub(super) async fn consistency_of(&self, handle: Handle) -> Result<Consistency, Status> {
         match handle.read_time {
-            Some(time) => self.at(time).await,
+            Some(time) => self.at_time(time).await,
             None => Ok(Consistency::Current),
         }
     }
@@ -89,6 +104,13 @@ impl Call<'_> {
                 ))
             }
             _ if time > now => Err(Status::invalid_argument("read_time is in the future.")),
+            _ if self.router.offsets().time_of(now).saturating_sub(self.router.offsets().time_of(time))
+                < MAX_AGE_MICROS =>
+            {
+                Err(Status::failed_precondition(
+                    "read_time is from before the cluster was restored, or before its clocks were put right. Use a later time.",
+                ))
+            }
             _ => Err(Status::failed_precondition(
                 "read_time is more than an hour ago. For older states, use `quorate restore` with a backup.",
             )),
@@ -105,13 +127,29 @@ impl Call<'_> {
 
     /// The same for states that share this period.
     pub(super) fn time_within(&self, period: Period, how: Consistency, age: u64) -> Option<u64> {
+        self.read_time_of(self.version_within(period, how, age)?)
+    }
+
+    /// The `read_time` that stands for this version, if one does.
+    pub(super) fn read_time_of(&self, version: u64) -> Option<u64> {
+        read_time_of(self.datastore, version)
+    }
+
+    /// The version of [`Call::time_within`].
+    pub(super) fn version_within(&self, period: Period, how: Consistency, age: u64) -> Option<u64> {
         let of_transaction = self.handle.map_or(0, |it| self.node.running_time().saturating_sub(it.begun));
-        time_within(self.datastore, period, how, self.began, age.max(of_transaction))
+        version_within(self.datastore, period, how, self.began, age.max(of_transaction))
     }
 }
 
-/// [`Call::time_within`], where there is no call.
-pub fn time_within(
+/// [`Call::read_time_of`], where there is no call.
+pub fn read_time_of(datastore: &Datastore, version: u64) -> Option<u64> {
+    let offsets = datastore.router.offsets();
+    if offsets.is_empty() { Some(version) } else { offsets.read_time_of(version, datastore.node.stamp()) }
+}
+
+/// [`Call::version_within`], where there is no call.
+pub fn version_within(
     datastore: &Datastore,
     period: Period,
     how: Consistency,

@@ -8,7 +8,7 @@ use quorate_call::failed_harmlessly;
 use quorate_call::message::Message;
 use quorate_call::scan::Scan;
 use quorate_entity::scan::{Marks, OutboxSpan, Posted, ScanGroupsResponse};
-use quorate_entity::{Read, Reply, pb};
+use quorate_entity::{Offsets, Read, Reply, pb};
 use quorate_node::PageSize;
 use quorate_protocol::GroupId;
 use quorate_protocol::version::Feature;
@@ -31,12 +31,16 @@ fn corrupt(why: quorate_entity::Corrupt) -> Status {
 impl Call<'_> {
     pub(super) async fn scan(&self, scan: Scan) -> Result<Message, Status> {
         let Scan { read, range, groups, time, lists_messages, receiver } = scan;
+        let time = match time {
+            Some(time) => Some(self.version_at(time).await),
+            None => None,
+        };
         if let Some(receiver) = receiver {
             return self.list_marks(receiver, read, time).await;
         }
         let Some(range) = range else { return Ok(Message::of(&ScanGroupsResponse::default())) };
         let has_waited = read.scans_outboxes();
-        self.node.confirmed_stamp(self.deadline).await.map_err(failed_harmlessly)?;
+        self.node.stamp_to_use(self.deadline).await.map_err(failed_harmlessly)?;
         if let Some(time) = time {
             self.check_time_of_scan(time).await?;
         }
@@ -44,8 +48,10 @@ impl Call<'_> {
             self.router.scatter(&read, range, time, PageSize { groups, work: PAGE_BYTES }, self.deadline);
         let page = page.await.map_err(failed_harmlessly)?;
         let covering = page.version.max(self.node.surely_passed().unwrap_or(0));
+        let offsets = self.router.offsets().clone();
         let mut end = ScanGroupsResponse {
-            covered_by: if self.router.is_near(covering) { covering } else { 0 },
+            covered_by: if self.router.is_near(covering) { offsets.time_of(covering) } else { 0 },
+            version_to_time: if offsets.is_empty() { 0 } else { Offsets::EXACT },
             next: page.next.map(|id| id.0.into()).unwrap_or_default(),
             has_waited,
             ..Default::default()

@@ -54,7 +54,8 @@ impl Datastore {
         let stamp = stamps.iter().find(|(node, _)| *node == self.node.id()).map(|(_, stamp)| *stamp);
         let reply = worker.read_warm(*group, read, stamp.filter(|it| *it != ReadStamp::BARRIER)?)?;
         let (size, replies) = (reply.body.len() + read_time::MAX_BYTES, [reply]);
-        let time = read_time::time_within(self, Period::of(&replies), Consistency::Current, began, 0);
+        let time = read_time::version_within(self, Period::of(&replies), Consistency::Current, began, 0);
+        let time = time.and_then(|it| read_time::read_time_of(self, it));
         let message = join(&replies, size, |out| read_time::put(method, time, out, HEADER)).ok()?;
         pass.map_or(Ok(()), |pass| pass.recheck_for_result(false)).ok()?;
         self.router.note_answer();

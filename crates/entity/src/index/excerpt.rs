@@ -23,7 +23,7 @@ pub fn of(row: &[u8]) -> Result<Bytes, Corrupt> {
             if value.len() <= MAX_VALUE_BYTES { value } else { LEFT_OUT },
         );
     }
-    Ok(Stored::encode(&excerpt, stored.version, stored.created()?))
+    stored.with_entity(&excerpt)
 }
 
 /// Whether an excerpt has all the indexed values that its entity has under these names.

@@ -85,7 +85,13 @@ pub struct OutboxPage {
 impl OutboxPage {
     /// Packs the reply to a [read](crate::Read::outbox) of this sender's outbox. It fails if anything has changed in memory since.
     /// `now` must have been stamped after that read, so that no backup has a delivery without its commit.
-    pub fn pack(sender: GroupId, reply: &Reply, now: u64, format: Format) -> Result<OutboxPage, Corrupt> {
+    pub fn pack(
+        sender: GroupId,
+        reply: &Reply,
+        now: u64,
+        format: Format,
+        offsets: &crate::Offsets,
+    ) -> Result<OutboxPage, Corrupt> {
         const CHANGED: Corrupt = Corrupt("a page of queued messages");
         let Letters::<&[u8]> { letters, next } = codec::decode(FORMAT, &reply.body, CHANGED.0)?;
         let pack = |letters: &[(GroupId, Position, &[u8])]| {
@@ -96,7 +102,7 @@ impl OutboxPage {
             Ok(Parcel {
                 receiver,
                 positions,
-                txn: commit.in_format(format).into_checked_txn(receiver).ok_or(CHANGED)?,
+                txn: commit.in_format(format).dated_by(offsets).into_checked_txn(receiver).ok_or(CHANGED)?,
             })
         };
         let parcels = letters.chunk_by(|a, b| a.0 == b.0).map(pack).collect::<Result<_, _>>()?;

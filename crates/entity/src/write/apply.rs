@@ -234,7 +234,8 @@ impl<R: Rows> Group<'_, R> {
             &mut self.window,
             &mut self.budget,
         )?;
-        let mut draft = Draft::new(&self.head, proposal.now, format).above(self.floor);
+        let mut draft =
+            Draft::new(&self.head, proposal.now, format).above(self.floor).with_offset(proposal.offset);
         let mut committed = Committed::new(draft.version, proposal.fingerprint);
         for change in &proposal.changes {
             committed.push(&draft.add(&self.rows, &self.head, change, &mut self.budget)?);

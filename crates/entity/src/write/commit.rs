@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::intent::{Holder, Phase};
 use super::mutation::{Change, Fingerprint, Mutation};
 use super::packing::{pack, seal, unpack, unseal};
-use crate::{Committed, Position, ReadSet, codec, layout};
+use crate::{Committed, Offsets, Position, ReadSet, codec, layout};
 
 /// The first byte of a transaction, which names the rules by which it is decided, for ever. All formats have the same [`Body`].
 ///
@@ -20,7 +20,8 @@ pub enum Format {
     /// Nesting and sizes are counted as in Datastore, and a refusal is stored as a [`Refusal`](super::Refusal).
     /// A [`Phase`] may follow the body.
     Five = 5,
-    /// As [`Format::Five`], but from the first such transaction on, its group's head notes its last shared commit. It needs version 14.
+    /// As [`Format::Five`], but from the first such transaction on, its group's head notes its last shared commit.
+    /// The [offset](Offsets) of its stamp comes before the body. It needs version 14.
     Six = 6,
 }
 
@@ -43,6 +44,8 @@ pub struct Commit {
     begun: u64,
     /// The stamp of the commit. A cancellation has none.
     now: Option<u64>,
+    /// By how much that is above its time.
+    offset: u64,
     referral: Option<GroupId>,
     read_set: ReadSet,
     changes: Vec<Change<'static>>,
@@ -66,6 +69,9 @@ pub struct Body<'a> {
 pub struct Proposal<'a> {
     /// The stamp of the commit.
     pub now: u64,
+    /// By how much that is above its time. It is stored before the body.
+    #[serde(skip)]
+    pub offset: u64,
     /// If this is set, the group decides nothing. It only records that this other group decides the transaction.
     pub referral: Option<GroupId>,
     /// The fingerprint of the changes, which is kept with their outcome.
@@ -92,6 +98,7 @@ impl Commit {
             tenant,
             begun,
             now: Some(now),
+            offset: 0,
             referral: None,
             read_set,
             changes,
@@ -115,6 +122,7 @@ impl Commit {
             tenant,
             begun,
             now: None,
+            offset: 0,
             referral: None,
             read_set,
             changes,
@@ -164,6 +172,12 @@ impl Commit {
         Commit { format, ..self }
     }
 
+    /// The same in a cluster with these offsets, so that its entities get true times. It needs [`Format::Six`] unless there are none.
+    #[must_use]
+    pub fn dated_by(self, offsets: &Offsets) -> Commit {
+        Commit { offset: self.now.map_or(0, |now| now.saturating_sub(offsets.time_of(now))), ..self }
+    }
+
     fn in_phase(self, phase: Phase) -> Commit {
         Commit { checksum: self.checksum ^ codec::checksum(&phase), phase: Some(phase.into()), ..self }
     }
@@ -201,23 +215,26 @@ impl Commit {
     /// Does the same as [`Commit::into_txn`], and then decodes the result as a replica will. It returns `None` if anything
     /// has changed in memory, while it waited or while it was encoded, or if the mutations are not for this `group`.
     pub fn into_checked_txn(self, group: GroupId) -> Option<Txn> {
-        let (checksum, format) = (self.now.map(|_| self.checksum), self.format);
+        let (checksum, format) = (self.now.map(|_| (self.checksum, self.offset)), self.format);
         Some(self.into_txn()).filter(|txn| checksum_of(txn, format, group) == checksum)
     }
 
     /// Encodes and compresses the transaction for the log.
     pub fn into_txn(self) -> Txn {
-        let Commit { format, id, tenant, begun, now, referral, read_set, changes, phase, .. } = self;
+        let Commit { format, id, tenant, begun, now, offset, referral, read_set, changes, phase, .. } = self;
         let writes = footprint(&changes);
         let size = changes.iter().map(|change| change.row.len() + change.size() + 32).sum::<usize>();
         let fingerprint = Fingerprint::of_changes(changes.iter());
         let plain = codec::with_encoded(&read_set, |read_set| {
             let body = Body {
                 begun,
-                proposal: now.map(|now| Proposal { now, referral, fingerprint, read_set, changes }),
+                proposal: now.map(|now| Proposal { now, offset, referral, fingerprint, read_set, changes }),
             };
             let buffer = Vec::with_capacity(size + read_set.len() + 64);
-            let plain = postcard::to_io(&(format as u8, body), buffer);
+            let plain = match format >= Format::Six {
+                true => postcard::to_io(&(format as u8, offset, body), buffer),
+                false => postcard::to_io(&(format as u8, body), buffer),
+            };
             let add = |plain, phase| postcard::to_io(phase, plain);
             plain.and_then(|plain| phase.iter().try_fold(plain, add)).expect("a vector takes any value")
         });
@@ -236,11 +253,11 @@ fn footprint(changes: &[Change]) -> Footprint {
     Footprint::of(touched)
 }
 
-/// The checksum of the [`Commit`] that an encoded transaction stands for, if its parts fit together.
-fn checksum_of(txn: &Txn, format: Format, group: GroupId) -> Option<u64> {
+/// The checksum and the offset of the [`Commit`] that an encoded transaction stands for, if its parts fit together.
+fn checksum_of(txn: &Txn, format: Format, group: GroupId) -> Option<(u64, u64)> {
     let unpacked = unpack(unseal(txn)?)?;
     let (Body { begun, proposal }, phase) = Body::split(format, &unpacked)?;
-    let Proposal { now, referral, fingerprint, read_set, changes } = proposal?;
+    let Proposal { now, offset, referral, fingerprint, read_set, changes } = proposal?;
     let read_set: ReadSet = postcard::from_bytes(read_set).ok()?;
     let is_sound = referral.is_none()
         && read_set.is_sound()
@@ -248,7 +265,7 @@ fn checksum_of(txn: &Txn, format: Format, group: GroupId) -> Option<u64> {
         && txn.writes == footprint(&changes);
     let rest = codec::checksum(&(txn.id, begun, now, read_set.checksum()));
     let all = changes.iter().map(|it| codec::checksum(&(group, it))).fold(rest, u64::wrapping_add);
-    is_sound.then(|| all ^ phase.map_or(0, |phase| codec::checksum(&phase)))
+    is_sound.then(|| (all ^ phase.map_or(0, |phase| codec::checksum(&phase)), offset))
 }
 
 /// An encoded `EntityResult` for each mutation of a transaction, whatever came of it. That of a delete has only a key,
@@ -316,7 +333,11 @@ impl<'a> Body<'a> {
     }
 
     fn split(format: Format, unpacked: &'a [u8]) -> Option<(Body<'a>, Option<Box<Phase>>)> {
-        let (body, rest) = postcard::take_from_bytes(unpacked.strip_prefix(&[format as u8])?).ok()?;
+        let rest = unpacked.strip_prefix(&[format as u8])?;
+        let (offset, rest) =
+            if format >= Format::Six { postcard::take_from_bytes(rest).ok()? } else { (0, rest) };
+        let (mut body, rest): (Body, _) = postcard::take_from_bytes(rest).ok()?;
+        body.proposal.iter_mut().for_each(|it| it.offset = offset);
         let has_phase = format != Format::Four && !rest.is_empty();
         Some((body, has_phase.then(|| postcard::from_bytes(rest)).transpose().ok()?))
     }

@@ -35,6 +35,8 @@ pub struct Draft<'a> {
     /// The version that the transaction's writes will have.
     pub version: u64,
     now: u64,
+    /// By how much its version and its stamp are above their times.
+    offset: u64,
     /// The rules by which it is decided.
     pub format: Format,
     kept_bytes: usize,
@@ -54,6 +56,7 @@ impl<'a> Draft<'a> {
         Draft {
             version: now.max(head.version.saturating_add(1)),
             now,
+            offset: 0,
             format,
             kept_bytes: 0,
             deletions: None,
@@ -66,6 +69,11 @@ impl<'a> Draft<'a> {
     /// Gives it a version above its entry's floor.
     pub fn above(self, floor: u64) -> Draft<'a> {
         Draft { version: self.version.max(floor.saturating_add(1)), ..self }
+    }
+
+    /// Has its entities' times lag their version by this [offset](crate::Offsets).
+    pub fn with_offset(self, offset: u64) -> Draft<'a> {
+        Draft { offset, ..self }
     }
 
     /// Works out one more mutation, and returns its result. A refusal fails the whole transaction.
@@ -93,12 +101,17 @@ impl<'a> Draft<'a> {
         let bytes = row.as_ref().map_or(0, Bytes::len);
         budget.load_to_write(bytes)?;
         let current = row.as_deref().map(Stored::parse).transpose()?;
-        let created = current.map(Stored::created).transpose()?.unwrap_or(self.version);
-        let version = self.version;
+        let (version, time) = (self.version, self.version.saturating_sub(self.offset));
+        let created = current.map(Stored::created).transpose()?.unwrap_or(time);
         let age = |earlier| version.saturating_sub(earlier);
+        let age_of_creation = if created == time { 0 } else { age(created) };
+        let encode = |entity: &[u8]| Stored::encode_dated(entity, version, [created, time]);
 
         let holds = match (change.precondition, current) {
             (None, _) => true,
+            (Some(Precondition { version: time, may_be_missing: false, .. }), Some(current)) => {
+                current.updated()? == time
+            }
             (Some(precondition), Some(current)) => current.version == precondition.version,
             (Some(precondition), None) => self.holds_of_missing(rows, head, change, precondition, budget)?,
         };
@@ -106,7 +119,7 @@ impl<'a> Draft<'a> {
             if change.precondition.is_some_and(|precondition| precondition.fatal) {
                 return refuse(Refusal::Conflict);
             }
-            let ages = current.map(|current| (age(created), age(current.version)));
+            let ages = current.map(|current| (age_of_creation, age(current.version)));
             return Ok(Effect { ages, conflict: true, transformed: Vec::new() });
         }
         let mut effect = Effect::default();
@@ -115,12 +128,10 @@ impl<'a> Draft<'a> {
             (Verb::Update, None) => return refuse(Refusal::NotFound),
             (Verb::Delete, None) => return Ok(effect),
             (Verb::Delete, Some(_)) => None,
-            _ if change.is_verbatim() => Some(Stored::encode(&change.entity, self.version, created)),
-            _ => {
-                Some(Stored::encode(&self.edit(change, current, &mut effect, budget)?, self.version, created))
-            }
+            _ if change.is_verbatim() => Some(encode(&change.entity)),
+            _ => Some(encode(&self.edit(change, current, &mut effect, budget)?)),
         };
-        effect.ages = after.as_ref().map(|_| (age(created), 0));
+        effect.ages = after.as_ref().map(|_| (age_of_creation, 0));
         self.revise(&change.row, row, after);
         Ok(effect)
     }
@@ -218,7 +229,7 @@ impl<'a> Draft<'a> {
         }
         effect.transformed.reserve_exact(change.transforms.len());
         for transform in &change.transforms {
-            effect.transformed.push(transform.apply(&mut editor, self.now)?);
+            effect.transformed.push(transform.apply(&mut editor, self.now.saturating_sub(self.offset))?);
         }
         let edited = editor.encode(given.key.ok_or(stored::DAMAGED)?, size + 64);
         let made_of = [&change.entity[..], current.map_or(&[], |current| current.entity)];

@@ -187,8 +187,10 @@ impl Intent {
     pub fn changes<R: Rows>(&self, rows: &R, version: u64) -> Result<Changes, R::Error> {
         let restamp = |entity: &[u8]| {
             let stored = Stored::parse(entity)?;
-            let created = Some(stored.created()?).filter(|&created| created != self.version);
-            Ok::<_, Corrupt>(Stored::encode(stored.entity, version, created.unwrap_or(version)))
+            let locked = stored.updated()?;
+            let time = version.saturating_sub(stored.version.saturating_sub(locked));
+            let created = Some(stored.created()?).filter(|&created| created != locked);
+            Ok::<_, Corrupt>(Stored::encode_dated(stored.entity, version, [created.unwrap_or(time), time]))
         };
         let change = |number| {
             let value = rows.get(&layout::intent_row(number))?.ok_or(REVISION)?;

@@ -107,7 +107,7 @@ pub enum Verb {
 /// The version that a mutation expects its entity to have.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Precondition {
-    /// The base version, or the update time in microseconds, which is the same number.
+    /// The base version, or the update time in microseconds.
     pub version: u64,
     /// Only a base version can say that an entity was missing. An update time cannot.
     pub may_be_missing: bool,

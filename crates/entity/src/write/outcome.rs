@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Fingerprint, Format, Holder, Refusal, refusal};
 use crate::short_bytes::ShortBytes;
-use crate::{Corrupt, Invalid, codec, pb, timestamp};
+use crate::{Corrupt, Invalid, Offsets, codec, pb, timestamp};
 
 const FORMAT: u8 = 3;
 
@@ -107,7 +107,7 @@ fn open(sealed: &[u8]) -> Option<&[u8]> {
 /// The results of a transaction that took effect.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Committed {
-    /// The version of the entities that it wrote, which is also the commit's time, in microseconds since 1970.
+    /// The version of the entities that it wrote. Less its [offset](crate::Offsets), that is the commit's time.
     pub version: u64,
     /// The fingerprint of the mutations that took effect.
     pub fingerprint: Fingerprint,
@@ -118,7 +118,8 @@ pub struct Committed {
 /// What one mutation did. Times count back from the commit's version, which keeps them short.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Effect {
-    /// How long before the commit the entity was created, and last changed, if it exists afterwards.
+    /// How far the time of the entity's creation, and its version, are below the commit's version, if it exists afterwards.
+    /// The first is zero if this commit has created it.
     pub ages: Option<(u64, u64)>,
     /// The mutation's precondition failed, so it was skipped.
     pub conflict: bool,
@@ -174,12 +175,12 @@ impl Committed {
 
     /// The result of each mutation, without its `key`.
     pub fn results(&self) -> Vec<pb::MutationResult> {
-        self.each_result().collect()
+        self.each_result(&Offsets::default()).collect()
     }
 
-    /// The same results, which are decoded only as they are taken.
-    pub fn each_result(&self) -> impl Iterator<Item = pb::MutationResult> {
-        self.each_effect().map(|effect| self.result(&effect))
+    /// The same results in a cluster with these offsets. They are decoded only as they are taken.
+    pub fn each_result(&self, offsets: &Offsets) -> impl Iterator<Item = pb::MutationResult> {
+        self.each_effect().map(|effect| self.result(&effect, offsets))
     }
 
     fn each_effect(&self) -> impl Iterator<Item = Effect> {
@@ -191,13 +192,14 @@ impl Committed {
         })
     }
 
-    fn result(&self, effect: &Effect) -> pb::MutationResult {
+    fn result(&self, effect: &Effect, offsets: &Offsets) -> pb::MutationResult {
         let at = |age| self.version.saturating_sub(age);
+        let created_at = |age| if age == 0 { offsets.time_of(self.version) } else { at(age) };
         pb::MutationResult {
             key: None,
             version: at(effect.ages.map_or(0, |(_, changed)| changed)) as i64,
-            create_time: effect.ages.map(|(created, _)| timestamp(at(created))),
-            update_time: effect.ages.map(|(_, changed)| timestamp(at(changed))),
+            create_time: effect.ages.map(|(created, _)| timestamp(created_at(created))),
+            update_time: effect.ages.map(|(_, changed)| timestamp(offsets.time_of(at(changed)))),
             conflict_detected: effect.conflict,
             transform_results: effect
                 .transformed

@@ -96,7 +96,7 @@ impl History {
                 let (sending, sender) = (self.commit_of(sent_by("U/2")), group("U/2"));
                 self.sender.apply(&[sending]);
                 let outbox = self.sender.read(&Read::outbox(sender, GroupId::default()));
-                OutboxPage::pack(sender, &outbox, now, quorate_entity::Format::NEWEST)
+                OutboxPage::pack(sender, &outbox, now, quorate_entity::Format::NEWEST, &Default::default())
                     .unwrap()
                     .parcels
                     .remove(0)

@@ -52,6 +52,7 @@ fn a_delivery_and_its_removal_are_lifted() {
         &sender.read(&Read::outbox(group, GroupId::default())),
         START,
         quorate_entity::Format::NEWEST,
+        &Default::default(),
     )
     .unwrap();
     let parcel = &page.parcels[0];

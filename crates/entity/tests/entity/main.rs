@@ -20,6 +20,7 @@ mod limits;
 mod memory;
 mod mutations;
 mod naive;
+mod offsets;
 mod once;
 mod queries;
 mod queues;

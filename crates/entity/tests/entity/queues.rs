@@ -10,8 +10,14 @@ use crate::replica::{Replica, START};
 
 fn page(sender: &Replica, first: GroupId) -> OutboxPage {
     let group = group_of(&key("U/1")).unwrap();
-    OutboxPage::pack(group, &sender.read(&Read::outbox(group, first)), START, quorate_entity::Format::NEWEST)
-        .unwrap()
+    OutboxPage::pack(
+        group,
+        &sender.read(&Read::outbox(group, first)),
+        START,
+        quorate_entity::Format::NEWEST,
+        &Default::default(),
+    )
+    .unwrap()
 }
 
 fn remove(sender: &mut Replica, page: &OutboxPage) {

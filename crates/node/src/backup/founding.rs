@@ -87,7 +87,7 @@ pub async fn restore_shards(
     let location = seed.map(|seed| seed.location).ok_or_else(|| {
         format!(
             "a restore to {} has not ended in {}. Start it with the same backup and time again, or begin again with new data folders",
-            show_time(origin.point.whole_until),
+            show_time(map.offsets().time_of(origin.point.whole_until)),
             config.data.display()
         )
     })?;

@@ -22,9 +22,7 @@ pub(crate) use founding::restore_shards;
 pub(crate) use moves::BeforeMoves;
 use parking_lot::Mutex;
 pub(crate) use parting::Partings;
-use quorate_backup::{
-    Backup, KeyFingerprint, Location, MAX_SKEW_MICROS, Origin, Settings, Tally, TallyFile, show_time,
-};
+use quorate_backup::{Backup, KeyFingerprint, Location, MAX_SKEW_MICROS, Origin, Settings, Tally, TallyFile};
 use quorate_protocol::Shard;
 use quorate_protocol::version::Feature;
 pub(crate) use retention::keep_log;
@@ -269,7 +267,7 @@ impl Backups {
             .chain(origin)
             .map(|it| it.to_string())
             .collect();
-        let mut running = None;
+        let (mut running, offsets) = (None, map.offsets());
         if let Some(settings) = Settings::find(&map.sections).map_err(text)? {
             let tally =
                 self.with_backup(&settings, |backup, id| backup.check_id(id).and_then(|()| backup.tally()));
@@ -285,10 +283,12 @@ impl Backups {
             let Settings { location, id, retention_s, started, fingerprint, .. } = settings;
             // Such an end is about to be set back.
             let is_valid = tally.is_whole() && !self.is_ahead(tally.written);
-            let covers = tally.earliest.filter(|_| is_valid).map(|first| (first, tally.end()));
-            let saved_until = covers.and(Some(tally.saved_until()));
+            let covers = tally.earliest.filter(|_| is_valid);
+            let covers = covers.map(|first| (offsets.time_of(first), offsets.time_of(tally.end())));
+            let saved_until = covers.and(Some(offsets.time_of(tally.saved_until())));
             let (gaps, trouble) =
                 (tally.gaps_with(unlisted.unwrap_or_default()), self.trouble_with(tally, started));
+            let gaps = gaps.into_iter().map(|it| offsets.times_of(it)).collect();
             let is_encrypted = location.key.is_some() || fingerprint.is_some();
             running = Some(RunningBackup {
                 url: location.url,
@@ -303,7 +303,7 @@ impl Backups {
             });
         }
         let nodes_have_secrets = map.allows(Feature::SecretsInFiles);
-        Ok(BackupStatus { clusters, now: self.node.stamp(), nodes_have_secrets, running })
+        Ok(BackupStatus { clusters, now: offsets.time_of(self.node.stamp()), nodes_have_secrets, running })
     }
 
     /// The gaps that the increments show, unless finding them takes too long. The keeper has all the time that it needs.
@@ -331,7 +331,7 @@ impl Backups {
             format!("no node has recorded its progress for {} s: {why}", age.as_secs())
         });
         let future = self.is_ahead(tally.written).then(|| {
-            format!("its progress was last recorded under the wrong date {}", show_time(tally.written))
+            format!("its progress was last recorded under the wrong date {}", tally.show(tally.written))
         });
         tally.trouble.or(silence).or(future)
     }

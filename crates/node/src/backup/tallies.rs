@@ -73,7 +73,7 @@ impl Backups {
     /// An end cannot go back behind the first copy, or into a gap. If it is not closed, no round may add commits below it.
     fn why_stranded(&self, tally: &Tally) -> Option<String> {
         (self.is_ahead(tally.end()) && tally.end() > tally.dating.firm + MAX_LEAD_OF_ONE_CLOCK).then(|| {
-            let end = show_time(tally.end());
+            let end = tally.show(tally.end());
             format!("it waits until the clock shows {end}. Put the clock right, or if that date was wrong, start a backup at a new URL")
         })
     }
@@ -98,7 +98,11 @@ impl Backups {
             Some(format!("shard {shard} is being copied afresh, since one of its files could not be read"))
         };
         let far = Some(highest_in(table)).filter(|&it| it > self.closable(it, table) + MAX_SKEW_MICROS);
-        let trouble = table.iter().find_map(|it| it.trouble.clone()).or_else(afresh).or(far.map(far_version));
+        let trouble = table
+            .iter()
+            .find_map(|it| it.trouble.clone())
+            .or_else(afresh)
+            .or(far.map(|it| self.far_version(it)));
         let mut tally = Tally {
             earliest: table.iter().try_fold(0, |latest, it| Some(it.earliest?.max(latest))),
             ends: table.iter().map(|it| it.end).collect(),
@@ -125,15 +129,16 @@ impl Backups {
         if self.is_ahead(tally.end()) && !self.is_ahead(tally.written) {
             tally.note_lead(tally.written);
         }
+        tally.date_by(self.node.map().offsets());
         self.put_tally(settings, file, tally.after(before)).await.map(|()| trouble)
     }
-}
 
-pub fn far_version(version: u64) -> String {
-    format!(
-        "a wrong date has left an update time or a gap at {}, and the backup's end waits for that",
-        show_time(version)
-    )
+    pub(super) fn far_version(&self, version: u64) -> String {
+        format!(
+            "a wrong date has left an update time or a gap at {}, and the backup's end waits for that",
+            show_time(self.node.map().offsets().time_of(version))
+        )
+    }
 }
 
 /// The end must reach this time to take in all that the shards have saved.

@@ -8,7 +8,7 @@ use quorate_protocol::Shard;
 use tokio::time::sleep;
 
 use super::round::Progress;
-use super::tallies::{far_version, next_goal, table_of};
+use super::tallies::{next_goal, table_of};
 use super::{Answer, Backups, text};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -60,7 +60,7 @@ impl Backups {
         let reach = |table: Vec<Progress>, goal: u64, closed: u64| async move {
             while let ahead @ 1.. = goal - self.closable(goal, &table) {
                 if ahead > MAX_SKEW_MICROS {
-                    return Err(far_version(goal));
+                    return Err(self.far_version(goal));
                 }
                 sleep(Duration::from_micros(ahead).min(RETRY_AFTER)).await;
             }

@@ -60,6 +60,7 @@ impl Plan {
         if let Some(seed) = config.seed()? {
             map.catalog.indexes.extend(seed.catalog.indexes);
             map.set_project_indexes(seed.project_indexes);
+            map.set_offsets(&seed.offsets);
             map.sections.insert(Origin::SECTION.into(), seed.origin.encode());
         }
         map.check_catalog()?;
@@ -78,6 +79,10 @@ impl Plan {
     pub fn seal(&self, tickets: impl IntoIterator<Item = FounderTicket>) -> Bytes {
         let mut map = self.map.clone();
         map.creation.cluster = rand::random();
+        if let Ok(Some(Origin { point, .. })) = Origin::find(&map.sections) {
+            let now = quorate_transport::micros_since_1970();
+            map.set_offsets(&map.offsets().after_restore(point.whole_until, now, rand::random()));
+        }
         for (member, ticket) in self.map.members().zip(tickets) {
             map.creation.tickets[member.id.region.index()].push(ticket);
         }

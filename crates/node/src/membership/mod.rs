@@ -20,6 +20,7 @@ mod join;
 mod kept_stores;
 mod mover;
 mod newcomer;
+mod offsets;
 mod origin;
 mod outdated;
 mod presumption;
@@ -136,6 +137,7 @@ impl Membership {
         });
         tokio::spawn(membership.clone().keep_replicas());
         tokio::spawn(membership.clone().keep_noting_salvages());
+        tokio::spawn(membership.clone().keep_versions_rising());
         tokio::spawn(membership.clone().await_first_service());
         tokio::spawn(membership.clone().settle_presumption());
         tokio::spawn(membership.clone().gossip());

@@ -124,8 +124,8 @@ impl Round<'_> {
     ) -> Result<(OutboxPage, usize), Error> {
         let reply = self.read(sender, first, version).await?;
         let (now, bytes, router) = (self.stamp().await?, reply.body.len(), self.router);
-        let format = router.format_of_writes();
-        let pack = move || OutboxPage::pack(sender, &reply, now, format);
+        let (format, offsets) = (router.format_of_writes(), router.offsets().clone());
+        let pack = move || OutboxPage::pack(sender, &reply, now, format, &offsets);
         let page = if bytes > MAX_INLINE_BYTES {
             let request =
                 Request::new(Class::Prepare, Tenant::default()).holding(bytes).with(Priority::Prepaid);
@@ -161,7 +161,7 @@ impl Logs for Round<'_> {
 
 impl Courier for Round<'_> {
     async fn stamp(&self) -> Result<u64, Error> {
-        self.router.clock.confirmed_stamp(soon()).await
+        self.router.clock.stamp_to_use(soon()).await
     }
 
     async fn collect(&self, sender: GroupId, first: GroupId, version: u64) -> Result<OutboxPage, Error> {

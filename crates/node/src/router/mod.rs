@@ -73,6 +73,11 @@ impl Router {
         }
     }
 
+    /// How the cluster's versions stand to the time.
+    pub fn offsets(&self) -> impl std::ops::Deref<Target = Arc<quorate_entity::Offsets>> + use<> {
+        self.replicas().directory.offsets()
+    }
+
     pub(crate) fn start(
         worker: Rc<Worker>,
         config: Arc<Config>,

@@ -192,19 +192,21 @@ fn read_past(args: &Args, root: &pb::Key) -> Result<(Entities, String, String)> 
     if !status.clusters.contains(&label.cluster.to_string()) {
         bail!(backup.foreign("To get at its data, run `quorate serve --restore-from`, and export from that"));
     }
-    let covered = backup.tally()?.end();
+    let tally = backup.tally()?;
+    let (covered, version) = (tally.end(), args.time.map(|time| tally.version_at(time)));
     let is_running = status.running.is_some_and(|running| running.id == label.id);
-    if is_running && args.time.is_some_and(|time| covered < time && time <= status.now) {
+    if is_running && args.time.is_some_and(|time| Some(covered) < version && time <= status.now) {
         backup::wait(target, Duration::MAX)?;
     }
     let restored = read_group(&backup, group, args.time)?;
     // A bad file of a later time must not keep the group from being restored.
     let latest = args.time.and_then(|_| read_group(&backup, group, None).ok()?);
-    if let Some(erased) = latest.map(|it| it.erased).filter(|&erased| Some(erased) > args.time) {
-        remark!("{} was erased at {}. A restore brings it back.", show_key(root), show_time(erased));
+    if let Some(erased) = latest.map(|it| it.erased).filter(|&erased| Some(erased) > version) {
+        remark!("{} was erased at {}. A restore brings it back.", show_key(root), tally.show(erased));
     }
     let partners = args.time.map(|time| name_partners(&backup, group, time)).unwrap_or_default();
-    let time = args.time.unwrap_or(covered.max(restored.as_ref().map_or(0, |it| it.version)));
+    let time =
+        args.time.unwrap_or(tally.offsets.time_of(covered.max(restored.as_ref().map_or(0, |it| it.version))));
     let entities = restored
         .into_iter()
         .flat_map(|it| it.entities)

@@ -140,7 +140,7 @@ impl RestoreFrom {
                 let all = [Default::default()..=quorate_protocol::GroupId([u8::MAX; 16])];
                 point.read(&backup, &all, threads(), &|_| Ok(()), &shard_counter("checked"))?;
             }
-            let time = self.time.map_or(format!("{} or a little later", show_time(tally.end())), show_time);
+            let time = self.time.map_or(format!("{} or a little later", tally.show(tally.end())), show_time);
             remark!("Restoring {} of {url} as of {time}, into a new cluster.", megabytes(bytes));
             if self.time.is_some() {
                 remark!(
@@ -153,6 +153,7 @@ impl RestoreFrom {
                 origin,
                 catalog: tally.catalog,
                 project_indexes: tally.project_indexes,
+                offsets: tally.offsets,
             })
         };
         check().map(Some).context("nothing was restored")
@@ -319,8 +320,9 @@ fn verify(key: &Key, url: &str, json: bool) -> Result<()> {
     let tally = backup.tally()?;
     let point = Point::choose(&backup, None, None)?;
     let found = point.verify(&backup, threads(), &shard_counter("verified"))?;
-    let (latest, gaps) = (show_time(tally.end()), tally.gaps_with(point.gaps(&backup)?));
-    let (files, earliest) = (found.files, show_time(found.earliest));
+    let (latest, gaps) = (tally.show(tally.end()), tally.gaps_with(point.gaps(&backup)?));
+    let gaps = Vec::from_iter(gaps.into_iter().map(|it| tally.offsets.times_of(it)));
+    let (files, earliest) = (found.files, tally.show(found.earliest));
     if json {
         return say!(
             "{}",

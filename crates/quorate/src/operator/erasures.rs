@@ -38,7 +38,9 @@ fn gather<T: Send>(
 /// Lists the groups that had entities at the time `since`, and have been erased after it.
 pub fn list(backup: &Backup, since: u64, as_json: bool) -> Result<()> {
     let all = [GroupId::default()..=GroupId([u8::MAX; 16])];
-    let erased = gather(backup, None, &all, |it| (it.erased > since).then_some((it.group, it.erased)))?;
+    let tally = backup.tally()?;
+    let version = tally.version_at(since);
+    let erased = gather(backup, None, &all, |it| (it.erased > version).then_some((it.group, it.erased)))?;
     let erased = std::collections::BTreeMap::from_iter(erased);
     let ranges = Vec::from_iter(erased.keys().map(|&group| group..=group));
     let mut named = gather(backup, Some(since), &ranges, |it| Some((*erased.get(&it.group)?, root_of(it)?)))?;
@@ -46,7 +48,7 @@ pub fn list(backup: &Backup, since: u64, as_json: bool) -> Result<()> {
     for (time, root) in &named {
         let pb::PartitionId { project_id, database_id, namespace_id } =
             root.partition_id.clone().unwrap_or_default();
-        let (time, key) = (show_time(*time), show_key(root));
+        let (time, key) = (tally.show(*time), show_key(root));
         match as_json {
             true => say!(
                 "{}",

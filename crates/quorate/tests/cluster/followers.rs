@@ -70,6 +70,40 @@ async fn a_restored_group_refuses_the_later_versions_of_its_original() {
     }
 }
 
+/// Each cluster is written before and after every other one. The third is a second restore of the first, and the last a restore of the second.
+#[tokio::test]
+async fn clusters_that_take_writes_side_by_side_refuse_each_others_versions() {
+    let folder = TempDir::new().unwrap();
+    let url = |name: &str| format!("file://{}/{name}.backup", folder.path().display());
+    let mut clusters = Vec::new();
+    for (name, source) in
+        [("first", None), ("second", Some("first")), ("third", Some("first")), ("last", Some("second"))]
+    {
+        let from = source.map(url);
+        let flags = Vec::from_iter(
+            ["--dir", name].into_iter().chain(from.iter().flat_map(|it| ["--restore-from", it])),
+        );
+        let server = Server::start(folder.path(), &flags);
+        let client = Client::new(&server.address);
+        quorate(folder.path(), &format!("backup start --to {} --dir {name}", url(name))).unwrap();
+        let written = commit(&client, upsert(key(&[("Box", 1), ("Message", 1)]))).await;
+        let time = std::time::SystemTime::try_from(written.update_time.unwrap()).unwrap();
+        assert!(time.elapsed().is_ok_and(|age| age.as_secs() < 600), "{written:?}");
+        quorate(folder.path(), &format!("backup wait --dir {name}")).unwrap();
+        clusters.push((server, client));
+    }
+    let mut known = Vec::new();
+    for (_, client) in &clusters {
+        known.push(deliver(client, 2).await);
+    }
+    for (own, (_, client)) in clusters.iter().enumerate() {
+        deliver(client, 3).await;
+        for (maker, &version) in known.iter().enumerate() {
+            assert_eq!(can_follow(client, version).await, maker == own, "{maker}'s version at {own}");
+        }
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_choice_of_a_copy_makes_its_followers_begin_anew() {
     let rig = Rig::with_few_shards().await;

@@ -1,7 +1,8 @@
 //! Lookups, queries and read-only transactions at an earlier time.
 
-mod clocks;
+pub mod clocks;
 mod cuts;
+mod offsets;
 mod ordering;
 mod uncut;
 

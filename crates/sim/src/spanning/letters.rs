@@ -56,7 +56,14 @@ impl Courier for Postman {
         else {
             unreachable!()
         };
-        Ok(OutboxPage::pack(sender, &reply, self.0.stamp(), quorate_entity::Format::NEWEST).unwrap())
+        Ok(OutboxPage::pack(
+            sender,
+            &reply,
+            self.0.stamp(),
+            quorate_entity::Format::NEWEST,
+            &Default::default(),
+        )
+        .unwrap())
     }
 }
 
@@ -100,6 +107,7 @@ pub fn judge(works: &[Rc<Work>], groups: &Groups) -> Result<(), String> {
                 &read(from, Read::outbox(id_of(sender), id_of(receiver))),
                 0,
                 quorate_entity::Format::NEWEST,
+                &Default::default(),
             )
             .unwrap();
             let queued = page

@@ -225,7 +225,7 @@ impl Committer for Home<'_> {
     }
 
     async fn pack(&self, group: GroupId, step: Commit) -> Result<Txn, Status> {
-        let step = step.in_format(self.call.router.format_of_writes());
+        let step = step.in_format(self.call.router.format_of_writes()).dated_by(&self.call.router.offsets());
         // Many small steps would hold up the worker as one large one does.
         let packed =
             self.call.in_proportion(self.size.max(step.size()), move || step.into_checked_txn(group)).await;

@@ -238,7 +238,7 @@ impl Call<'_> {
                 && Box::pin(self.hold_at(period.from, &seen, handle)).await
             {
                 let mut dated = body.to_vec();
-                read_time::put(self.method, Some(period.from), &mut dated, 0);
+                read_time::put(self.method, self.read_time_of(period.from), &mut dated, 0);
                 body = dated.into();
             }
             let mut table = table.borrow_mut();

@@ -41,8 +41,10 @@ impl<R: Rows> Group<'_, R> {
         let mark =
             self.rows.get(&row).map_err(Interrupt::Failed)?.filter(|_| QueueRule::MarkSkipsCopies.holds());
         let before = mark.as_deref().map(Position::of_mark).transpose()?;
-        let (mut draft, mut mark) =
-            (Draft::new(&self.head, parcel.now, Format::Five).above(self.floor), None);
+        let (mut draft, mut mark) = (
+            Draft::new(&self.head, parcel.now, Format::Five).above(self.floor).with_offset(parcel.offset),
+            None,
+        );
         for (&position, change) in positions.iter().zip(&parcel.changes).filter(|&(&it, _)| Some(it) > before)
         {
             match draft.add(&self.rows, &self.head, change, &mut self.budget) {

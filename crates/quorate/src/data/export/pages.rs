@@ -162,7 +162,7 @@ fn read_page(
     for group in page.groups {
         if group.entities.is_empty() {
             let root = group.root.context("the node has listed a group without its key")?;
-            let time = if request.read_time == 0 { 0 } else { group.version };
+            let time = if request.read_time == 0 { 0 } else { group.version + page.version_to_time };
             let read = tree::each_batch(client, &root, tree::under(&root, &request.kind), time, |batch| {
                 waiting.extend(batch);
                 take(messages.spare(std::mem::take(&mut waiting))?)

@@ -13,6 +13,7 @@ use super::faults::{URL, micros_now};
 use super::{Desk, Running, now};
 use crate::client::{key, upsert};
 use crate::leases::libfaketime;
+use crate::read_time::clocks::BEYOND_ANY_OFFSET;
 use crate::rig::{BINARY, eventually};
 
 impl Desk {
@@ -103,14 +104,16 @@ async fn the_end_has_whole_transactions_after_a_fast_clock() {
 /// Bug 4216.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_end_has_whole_transactions_after_a_write_under_a_wrong_date() {
-    the_end_has_whole_transactions("+2d", "quorate put User/2 && quorate backup wait").await;
+    for ahead in ["+2d", BEYOND_ANY_OFFSET] {
+        the_end_has_whole_transactions(ahead, "quorate put User/2 && quorate backup wait").await;
+    }
 }
 
 /// Bugs 4217 and 3612.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn writes_after_one_from_a_wrong_date_are_restored_or_their_time_is_refused() {
     for line in ["quorate put User/1", "quorate put User/1 && quorate backup wait"] {
-        let desk = Desk::after_running_ahead("+2d", line);
+        let desk = Desk::after_running_ahead(BEYOND_ANY_OFFSET, line);
         let (_server, url, client) = (desk.serve(""), desk.url(), desk.client("quorate-data"));
         let mut promised = Vec::new();
         for n in 1..=2 {
@@ -188,14 +191,28 @@ async fn a_backup_that_was_begun_under_a_wrong_date_moves_no_version_there() {
     assert_eq!(desk.restored(&url).lines().count(), 1);
 }
 
+/// Bug 2222.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 2222:")]
-async fn known_issue_2222_a_saved_write_from_a_wrong_date_moves_no_other_groups_version_there() {
-    let desk = Desk::after_running_ahead("+2d", "quorate put User/1 && quorate backup wait");
-    let (server, client) = (desk.serve(""), desk.client("quorate-data"));
-    let written =
-        crate::open::insist(async || client.commit(None, vec![upsert(key(&[("User", 2)]))]).await).await;
-    drop((server, desk));
-    let lead = (written.mutation_results[0].version as u64).saturating_sub(micros_now()) / 1_000_000;
-    assert!(lead == 0, "known issue 2222: a new group's update time is {lead} s ahead");
+async fn after_a_write_from_a_wrong_date_every_true_time_is_restored() {
+    for line in ["quorate put User/1/Early/1", "quorate put User/1/Early/1 && quorate backup wait"] {
+        let desk = Desk::after_running_ahead("+2d", line);
+        let meanwhile = now();
+        let (_server, url, client) = (desk.serve(""), desk.url(), desk.client("quorate-data"));
+        let mut states = Vec::new();
+        for group in [2, 1] {
+            let written = client.commit(None, vec![upsert(key(&[("User", group)]))]).await.unwrap();
+            let time = written.mutation_results[0].update_time.unwrap();
+            assert!(time.seconds as u64 <= micros_now() / 1_000_000, "the update time is {time}");
+            states.push((now(), desk.run("quorate export")));
+        }
+        desk.run("quorate delete User/1/Early/1 && quorate backup wait && quorate backup status");
+        assert!(desk.latest("") <= micros_now() + 1_000_000);
+        for (time, state) in states {
+            assert!(state.contains("Early"));
+            assert_eq!(desk.restored(&format!("{url} --time {time}")), state);
+        }
+        let restore = format!("timeout 60 {BINARY} serve --memory --listen 127.0.0.1:0 --restore-from {url}");
+        desk.refuses(&format!("{restore} --time {meanwhile}"), "a wrong date");
+        desk.refuses(&format!("{restore} --time {}", show_time(micros_now() + 3_600_000_000)), "ends at");
+    }
 }

@@ -66,6 +66,9 @@ async fn two_fast_clocks_of_five_give_no_reply_a_time_in_the_future() {
     }
 }
 
+/// Versions cannot rise above such a date, so those of its writes stay in the future, as all do before `quorate cluster upgrade`.
+pub const BEYOND_ANY_OFFSET: &str = "+190y";
+
 pub async fn restart(rig: &Rig, clock: &FakeClock, offset: &str) {
     to_nodes(rig, &Region::ALL[..3], |node| Fault::Kill { node }).await;
     clock.set(offset);
@@ -73,21 +76,21 @@ pub async fn restart(rig: &Rig, clock: &FakeClock, offset: &str) {
 }
 
 /// Three regions that have closed the true time in all shards, and were then started with a wrong date.
-pub async fn a_year_ahead() -> (Rig, FakeClock) {
+pub async fn ahead_by(error: &str) -> (Rig, FakeClock) {
     let (clock, nodes) = (FakeClock::new(), ["us-east-1", "us-central-1", "us-west-1"]);
     let rig = three_regions(|options| nodes.iter().for_each(|node| clock.give_to(node, options))).await;
     eventually("all shards have closed a time", async || {
         rig.client(UsEast).query(None, all_of("A")).await.is_ok_and(|it| it.read_time.unwrap().seconds > 0)
     })
     .await;
-    restart(&rig, &clock, "+1y").await;
+    restart(&rig, &clock, error).await;
     (rig, clock)
 }
 
 /// Bug 4823.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn reads_under_a_wrong_date_move_no_later_version() {
-    let (rig, clock) = a_year_ahead().await;
+    let (rig, clock) = ahead_by(BEYOND_ANY_OFFSET).await;
     let client = rig.client(UsEast);
     for _ in 0..3 {
         insist(async || sum(&client, super::cuts::EVENTUAL, "A", 1..=2).await).await;
@@ -103,7 +106,7 @@ async fn reads_under_a_wrong_date_move_no_later_version() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_query_shows_whole_transactions_beside_a_version_in_the_future() {
     use super::cuts::{EVENTUAL, beside_transactions, counts};
-    let (rig, clock) = a_year_ahead().await;
+    let (rig, clock) = ahead_by(BEYOND_ANY_OFFSET).await;
     insist(async || rig.client(UsEast).commit(None, vec![set("Pair", 9, 0)]).await).await;
     restart(&rig, &clock, "+0").await;
     let client = rig.client(UsEast);
@@ -143,7 +146,7 @@ async fn a_later_batch_of_a_group_in_the_future_moves_no_other_groups_version() 
     use pb::read_options::ConsistencyType::Transaction;
 
     use crate::build;
-    let (rig, clock) = a_year_ahead().await;
+    let (rig, clock) = ahead_by(BEYOND_ANY_OFFSET).await;
     let client = crate::client::Client::of("mail", &rig.node(UsEast).endpoint);
     let task = |id| build::upsert(&format!("List/1/Task/{id}"), &[("body", build::filler(900_000))]);
     insist(async || client.commit(None, (1..=6).map(task).collect()).await).await;

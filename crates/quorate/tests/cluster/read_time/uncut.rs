@@ -1,11 +1,8 @@
 //! The known issues that closed times leave.
 
-use pb::read_options::ConsistencyType;
 use quorate_lab::Region::{UsCentral, UsEast};
 
-use super::clocks::{a_year_ahead, restart};
 use super::cuts::{EVENTUAL, isolate, with_clocks_apart};
-use crate::client::pb;
 use crate::open::{all_of, ever, insist, three_regions};
 use crate::spanning::{set, sum};
 
@@ -22,25 +19,6 @@ async fn known_issue_4602_a_later_commit_has_a_higher_version_in_an_unrelated_gr
         ever(async |group| version(UsEast, "A", group).await > version(UsCentral, "B", group).await).await;
     drop(rig);
     assert!(!is_reversed, "known issue 4602: it has a lower one");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 4603:")]
-async fn known_issue_4603_a_write_is_above_a_commit_in_the_future_that_has_read_its_group() {
-    let (rig, clock) = a_year_ahead().await;
-    insist(async || rig.client(UsEast).commit(None, vec![set("Ahead", 1, 0)]).await).await;
-    restart(&rig, &clock, "+0").await;
-    let client = rig.client(UsEast);
-    let reader = insist(async || {
-        let transaction = client.begin_with(Default::default()).await?;
-        sum(&client, ConsistencyType::Transaction(transaction.clone()), "A", [1]).await?;
-        client.commit(Some(transaction), vec![set("Ahead", 1, 1)]).await
-    })
-    .await;
-    let later = insist(async || client.commit(None, vec![set("A", 1, 1)]).await).await;
-    drop(rig);
-    let is_above = later.mutation_results[0].version > reader.mutation_results[0].version;
-    assert!(is_above, "known issue 4603: it is below");
 }
 
 /// Bug 4604. Each group has been written by a commit of its own.

@@ -1,0 +1,71 @@
+//! After a wrong date, versions go on above it, and times are true again.
+
+use std::time::{Duration, SystemTime};
+
+use pb::read_options::ConsistencyType;
+use quorate_lab::Region::{UsEast, UsWest};
+
+use super::clocks::{ahead_by, restart};
+use crate::client::{Client, pb};
+use crate::open::insist;
+use crate::rig::eventually;
+use crate::spanning::{set, sum};
+
+/// Commits, and checks that the update time is a true one.
+async fn commit(client: &Client, mutations: &[pb::Mutation]) -> pb::MutationResult {
+    let before = SystemTime::now() - Duration::from_secs(2);
+    let result =
+        insist(async || client.commit(None, mutations.into()).await).await.mutation_results.remove(0);
+    let time = SystemTime::try_from(result.update_time.unwrap()).unwrap();
+    assert!((before..SystemTime::now() + Duration::from_secs(2)).contains(&time), "{result:?}");
+    result
+}
+
+/// Bug 4603.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_write_is_above_a_commit_from_a_wrong_date_that_has_read_its_group() {
+    let (rig, clock) = ahead_by("+1y").await;
+    insist(async || rig.client(UsEast).commit(None, vec![set("Ahead", 1, 0)]).await).await;
+    restart(&rig, &clock, "+0").await;
+    let client = rig.client(UsEast);
+    let reader = insist(async || {
+        let transaction = client.begin_with(Default::default()).await?;
+        sum(&client, ConsistencyType::Transaction(transaction.clone()), "A", [1]).await?;
+        client.commit(Some(transaction), vec![set("Ahead", 1, 1)]).await
+    })
+    .await;
+    let later = commit(&client, &[set("A", 1, 1)]).await;
+    assert!(later.version > reader.mutation_results[0].version);
+}
+
+/// Bugs 923, 2222 and 4603. The clocks are put right while the nodes run, and the wrong date has been closed in both groups' shards.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn true_times_can_be_read_exported_and_backed_up_after_a_wrong_date() {
+    let (rig, clock) = ahead_by("+1y").await;
+    let (east, west, both) =
+        (rig.client(UsEast), rig.client(UsWest), |count| [set("A", 1, count), set("A", 2, count)]);
+    let wrong = insist(async || east.commit(None, both(1).into()).await).await.mutation_results.remove(0);
+    let at = |it: &pb::MutationResult| ConsistencyType::ReadTime(it.update_time.unwrap());
+    assert_eq!(insist(async || sum(&west, at(&wrong), "A", [1, 2]).await).await, 2);
+    clock.set("+0");
+    for client in [&east, &west] {
+        eventually("the node follows the clocks", async || {
+            let written = client.commit(None, vec![set("A", 1, 1)]).await.ok();
+            let time = written.and_then(|it| SystemTime::try_from(it.mutation_results[0].update_time?).ok());
+            time.is_some_and(|it| it < SystemTime::now() + Duration::from_secs(2))
+        })
+        .await;
+    }
+
+    let (first, second) = (commit(&east, &both(10)).await, commit(&west, &both(100)).await);
+    assert!(wrong.version < first.version && first.version < second.version);
+    for (result, total) in [(&first, 20), (&second, 200)] {
+        assert_eq!(insist(async || sum(&west, at(result), "A", [1, 2]).await).await, total);
+    }
+    let time = first.update_time.unwrap();
+    let export = rig.command(&format!("export --project test --time {time}"));
+    assert_eq!(export.matches(r#""integerValue":"10""#).count(), 2, "{export}");
+    let folder = tempfile::TempDir::new().unwrap();
+    rig.command(&format!("backup start --to file://{}", folder.path().display()));
+    rig.command("backup wait");
+}
