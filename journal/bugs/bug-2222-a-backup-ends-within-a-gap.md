@@ -1,7 +1,7 @@
 # Bug 2222: a backup ends within a gap
 
-**This bug is open.** It is fixed only in part. The case under "The price" remains. No fix for it has been built.
-`known_issue_2222_a_saved_write_from_a_wrong_date_moves_no_other_groups_version_there` shows a single node's form of it: its backup does not wait for such a version, but moves all later ones there.
+**This bug is open.** The case under "The price" remains only for the dates that [the offset](../protocol/an-offset-for-versions.md) does not absorb.
+`after_a_write_from_a_wrong_date_every_true_time_is_restored` tests the others.
 
 **How it showed.** By reading, while the argument for queues in backups was written.
 
@@ -21,4 +21,4 @@ The images alone say enough too, but only their blocks do: each new writer would
 **The price.** An image whose version is ahead of the clocks holds the backup's end back until they have passed it, now also across restarts.
 
 **Why there is no small fix.** A backup's end is one version, and promises all commits up to it. To cover a write from a wrong date it must be that high. Then either later commits go above it, as now, or they go below it and the promise is false.
-Leaving the write out would lose it in a restore. Only an end that names a slot for each group escapes all three, and that is another format of backups.
+Leaving the write out would lose it in a restore. Only an end that names a slot for each group escapes all three, and that is another format of backups. The offset takes the first way, but keeps the later commits' times true.

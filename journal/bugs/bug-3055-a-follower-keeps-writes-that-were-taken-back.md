@@ -24,8 +24,8 @@
 **The cost.** A restored group's head has up to 18 more bytes. After a salvage, each follower in those shards begins anew once or twice, even if it has lost nothing. A salvage under an earlier release counts as made at the upgrade.
 After a choice, followers read the whole group until it is written. `quorate diverged keep` needs a majority for the map.
 
-**What remains.** Versions are times, and name no cluster. So a version that the original makes after the restored group's first write is not noticed, nor one that was ahead of the clocks when a salvage was noted.
-The request has only a number, and the promise is to answer for any version within the group's life. A follower of the restored cluster may thus send the same bytes, and must be served. So no rule that keeps that promise can refuse it. These were weighed, and not built:
+**Two clusters that both take writes.** Versions were times, and named no cluster. So a version that the original made after the restored group's first write was not noticed.
+The request has only a number, and the promise is to answer for any version within the group's life. A follower of the restored cluster may thus send the same bytes, and must be served. So no rule that keeps that promise can refuse it. Only the last of these options was built:
 
 | Option | Why it is no fix |
 |---|---|
@@ -34,9 +34,11 @@ The request has only a number, and the promise is to answer for any version with
 | Have the client name its cluster | Datastore's query has no such field, and programs that follow today's manual would send none |
 | Show the cluster's name in `__entity_group__` | It is cheap, but helps only the followers that are changed to compare it |
 | Keep each restored group's last 2,048 versions, and refuse all others | It is exact but for equal microseconds. But it needs a new format, costs every write of a restored cluster for ever, and must also cover the groups that both clusters create later |
-| Give a restored cluster an offset of a year | It would work while the original runs for less than that. See [the offset](../protocol/an-offset-for-versions.md), which is not built |
+| Give a restored cluster an offset of a year | It works while the original runs for less than that. See [the offset](../protocol/an-offset-for-versions.md) |
 
-`known_issue_3055_a_query_of_changes_refuses_a_version_that_the_original_made_after_the_restore` is expected to fail.
+Its test is `clusters_that_take_writes_side_by_side_refuse_each_others_versions`.
+
+**What remains.** A version that was ahead of the clocks when a salvage was noted is not doubted. Nor is an original's version once that has outlived the offset, or in a cluster that an earlier release has restored.
 
 **The mail server** kept its UIDVALIDITY in such a cluster, so new mail got used UIDs, and mbsync never fetched it. Each folder now has [a ledger](../transactions/a-mailbox-that-is-put-back.md), which can tell that it has been restored or salvaged, and then gets a new UIDVALIDITY.
 The test is `TestAClusterThatGoesBackRepeatsNoUID`.

@@ -6,11 +6,11 @@
 
 **The cause.** Floors never fall, so closing that version would put all later writes a year ahead. A version is therefore closed only up to two minutes beyond the confirmed clock, or beyond the lowest floor of the node's shards. A query that rests on a later one makes no cut, nor does an export, which says so. A commit at such a version is not closed in what it has read. An emptied group counts for every project.
 
-**The fix.** **This bug is fixed in part.** Such a query is now answered as a read-only transaction would be: it is read again and checked, up to four times, or refused. A lookup already did the like.
+**The fix.** From version 14, [the offset](../protocol/an-offset-for-versions.md) puts all later stamps above such a version, which can then be closed. The rest of this entry is about the dates that no offset absorbs. There, such a query is answered as a read-only transaction would be: it is read again and checked, up to four times, or refused. A lookup already did the like.
 
 **What remains.** An export cannot be checked like that, and says so. A commit at such a version is still not closed in what it has only read. Closing it would move whole shards to that date, and refusing it would stop the group's transactions until then.
 
-**The tests** are `a_query_shows_whole_transactions_beside_a_version_in_the_future` and, for the commit, `known_issue_4603_*`.
+**The tests** are `a_query_shows_whole_transactions_beside_a_version_in_the_future` and, for the commit, `known_issue_4603_*`. Both use a date beyond any offset. Those of the offset are in `read_time/offsets.rs`.
 
 **The cost.** Such a query takes two more round trips and needs a majority, also as a snapshot read. It is refused while its results keep changing.
 

@@ -9,6 +9,8 @@ Stamps stayed ahead, although only a minority of the clocks was still wrong. Tha
 Following them would let two wrong clocks set the stamps back by any amount, which `a_confirmed_time_outlasts_the_right_clocks_that_confirmed_it` forbids. Refusing would let wrong clocks in a minority stop all writes.
 Both would harm a cluster whose clocks were always mostly right, for the sake of one whose clocks were not.
 
+**Its lasting harm has ended** with [the offset](../protocol/an-offset-for-versions.md): once the node follows the right clocks, those groups' next writes have true times, and their versions can be closed.
+
 **The remedy.** Put every clock right. Stamps are right again as soon as a node hears three right clocks, its own included.
 
 **The test** is `known_issue_923_one_fast_clock_does_not_keep_up_the_time_of_a_fast_majority`.

@@ -392,8 +392,9 @@ impl Clock {
             return Ok(stamp);
         }
         Box::pin(self.outwait_rise(deadline)).await;
-        let (stamp, offset) = self.wall.stamp_and_offset(self.wall.time());
-        Box::pin(self.dates.save(stamp, offset, 0)).await;
+        if let Some((stamp, offset)) = self.wall.confirmed_with_offset() {
+            Box::pin(self.dates.save(stamp, offset, 0)).await;
+        }
         self.confirmed_stamp(deadline).await
     }
 

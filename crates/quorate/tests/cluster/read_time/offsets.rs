@@ -24,7 +24,11 @@ async fn commit(client: &Client, mutations: &[pb::Mutation]) -> pb::MutationResu
 /// Bug 4603.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_write_is_above_a_commit_from_a_wrong_date_that_has_read_its_group() {
-    let (rig, clock) = ahead_by("+1y").await;
+    assert!(is_a_write_above_its_reader("+1y").await);
+}
+
+pub async fn is_a_write_above_its_reader(error: &str) -> bool {
+    let (rig, clock) = ahead_by(error).await;
     insist(async || rig.client(UsEast).commit(None, vec![set("Ahead", 1, 0)]).await).await;
     restart(&rig, &clock, "+0").await;
     let client = rig.client(UsEast);
@@ -35,7 +39,7 @@ async fn a_write_is_above_a_commit_from_a_wrong_date_that_has_read_its_group() {
     })
     .await;
     let later = commit(&client, &[set("A", 1, 1)]).await;
-    assert!(later.version > reader.mutation_results[0].version);
+    later.version > reader.mutation_results[0].version
 }
 
 /// Bugs 923, 2222 and 4603. The clocks are put right while the nodes run, and the wrong date has been closed in both groups' shards.

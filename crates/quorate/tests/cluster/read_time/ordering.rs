@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use quorate_lab::Region::UsEast;
 
-use super::clocks::{a_year_ahead, restart};
+use super::clocks::{BEYOND_ANY_OFFSET, ahead_by, restart};
 use crate::client::Client;
 use crate::gateways::start_ready;
 use crate::leases::FakeClock;
@@ -39,7 +39,7 @@ async fn a_gateways_commits_get_rising_versions_although_its_nodes_clocks_differ
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_gateway_takes_no_version_from_the_future_to_another_group() {
-    let (rig, clock) = a_year_ahead().await;
+    let (rig, clock) = ahead_by(BEYOND_ANY_OFFSET).await;
     let flags = format!("--nodes {} --region us-east", rig.node(UsEast).endpoint);
     let (_gateway, endpoint) = start_ready(rig.demo.dir(), &flags).await;
     let client = Client::new(&endpoint);

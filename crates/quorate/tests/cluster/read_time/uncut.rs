@@ -21,6 +21,13 @@ async fn known_issue_4602_a_later_commit_has_a_higher_version_in_an_unrelated_gr
     assert!(!is_reversed, "known issue 4602: it has a lower one");
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 4603:")]
+async fn known_issue_4603_a_write_is_above_a_commit_beyond_any_offset_that_has_read_its_group() {
+    let is_above = super::offsets::is_a_write_above_its_reader(super::clocks::BEYOND_ANY_OFFSET).await;
+    assert!(is_above, "known issue 4603: it is below");
+}
+
 /// Bug 4604. Each group has been written by a commit of its own.
 #[tokio::test]
 async fn a_lone_node_answers_a_snapshot_lookup_of_groups_that_were_just_written() {
