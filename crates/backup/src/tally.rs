@@ -67,7 +67,10 @@ impl Tally {
 
     /// Takes the cluster's offsets. A leap that a rise has cut short was that of a wrong date.
     pub fn date_by(&mut self, offsets: quorate_entity::Offsets) {
-        offsets.corrections().for_each(|version| self.note_lead(version));
+        for (cut, risen) in offsets.corrections() {
+            let leap = self.dating.leaps.iter().find(|&&(begin, end)| (begin..end).contains(&cut));
+            join(&mut self.dating.undated, leap.map(|&(begin, end)| (begin, end.min(risen))), self.earliest);
+        }
         self.offsets = offsets;
     }
 

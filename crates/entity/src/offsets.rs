@@ -111,10 +111,10 @@ impl Offsets {
         (self.0.last().is_none_or(|it| version >= it.version()) || is_its_own()).then_some(time)
     }
 
-    /// The version that each rise has cut short: what the clocks showed then, under the offset before.
-    pub fn corrections(&self) -> impl Iterator<Item = u64> {
+    /// The moment of each rise as a version: under the offset before, and under its own.
+    pub fn corrections(&self) -> impl Iterator<Item = (u64, u64)> {
         let before = [0].into_iter().chain(self.0.iter().map(|it| it.offset));
-        self.0.iter().zip(before).map(|(rise, offset)| rise.time + offset)
+        self.0.iter().zip(before).map(|(rise, offset)| (rise.time + offset, rise.version()))
     }
 
     /// Makes all stamps from the time `now` on higher than those of any node that agreed with the stamp `highest`.

@@ -1,20 +1,11 @@
 //! What is left wrong when an operator takes writes back.
 
-use std::path::Path;
-
 use tempfile::TempDir;
 
 use super::insist;
 use crate::client::{Client, pb};
 use crate::serve::{Server, quorate};
 use crate::spanning::set;
-
-/// Returns the backup's URL too.
-fn serve_with_a_backup(folder: &Path) -> (Server, String) {
-    let (server, url) = (Server::start(folder, &[]), format!("file://{}/backup", folder.display()));
-    quorate(folder, &format!("backup start --to {url}")).unwrap();
-    (server, url)
-}
 
 /// Returns the commit's version.
 async fn commit(server: &Server, mutations: &[pb::Mutation]) -> i64 {

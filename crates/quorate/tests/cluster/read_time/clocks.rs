@@ -80,7 +80,10 @@ pub async fn ahead_by(error: &str) -> (Rig, FakeClock) {
     let (clock, nodes) = (FakeClock::new(), ["us-east-1", "us-central-1", "us-west-1"]);
     let rig = three_regions(|options| nodes.iter().for_each(|node| clock.give_to(node, options))).await;
     eventually("all shards have closed a time", async || {
-        rig.client(UsEast).query(None, all_of("A")).await.is_ok_and(|it| it.read_time.unwrap().seconds > 0)
+        rig.client(UsEast)
+            .query(None, all_of("A"))
+            .await
+            .is_ok_and(|it| it.read_time.is_some_and(|it| it.seconds > 0))
     })
     .await;
     restart(&rig, &clock, error).await;
@@ -179,7 +182,10 @@ async fn after_a_long_stop_a_query_repeats_at_the_time_that_its_reply_names() {
     let written = insist(async || client.commit(None, vec![set("A", 1, 1)]).await).await;
     let written = written.mutation_results[0].update_time.unwrap().seconds;
     let names_a_later_time = async || {
-        client.query(None, all_of("A")).await.is_ok_and(|it| it.read_time.unwrap().seconds > written)
+        client
+            .query(None, all_of("A"))
+            .await
+            .is_ok_and(|it| it.read_time.is_some_and(|it| it.seconds > written))
     };
     eventually("all shards have closed a later time", names_a_later_time).await;
     restart(&rig, &clock, "+2h").await;

@@ -6,6 +6,7 @@ use pb::read_options::ConsistencyType;
 use quorate_lab::Region::{UsEast, UsWest};
 
 use super::clocks::{ahead_by, restart};
+use crate::build;
 use crate::client::{Client, pb};
 use crate::open::insist;
 use crate::rig::eventually;
@@ -69,6 +70,12 @@ async fn true_times_can_be_read_exported_and_backed_up_after_a_wrong_date() {
     let time = first.update_time.unwrap();
     let export = rig.command(&format!("export --project test --time {time}"));
     assert_eq!(export.matches(r#""integerValue":"10""#).count(), 2, "{export}");
+
+    // An export reads a group that is larger than a page at that group's own version.
+    let task = |id| build::upsert(&format!("List/1/Task/{id}"), &[("body", build::filler(900_000))]);
+    commit(&Client::of("mail", &rig.node(UsEast).endpoint), &[1, 2, 3, 4].map(task)).await;
+    assert_eq!(rig.command("export --project mail").matches("Task").count(), 4);
+
     let folder = tempfile::TempDir::new().unwrap();
     rig.command(&format!("backup start --to file://{}", folder.path().display()));
     rig.command("backup wait");
