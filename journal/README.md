@@ -36,7 +36,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A penalty that never ended](protocol/a-penalty-that-never-ended.md). A healthy reader that never got its lease back.
 - [A reserve for times that are closed early](protocol/a-reserve-for-early-times.md)
 - [A stand-in keeps nothing](protocol/a-stand-in-keeps-nothing.md). A write counts for its client's region, whichever region serves it.
-- [An offset between versions and the time (not built)](protocol/an-offset-for-versions.md)
+- [An offset between versions and the time](protocol/an-offset-for-versions.md)
 - [Closed times as built](protocol/closed-times-as-built.md). The rule that came of the design and its review, and where it differs from both.
 - [Closed times](protocol/closed-times.md). A design for versions that follow the serial order, and for times that are read only once they are closed.
 - [Catching up without hurting clients](protocol/coming-back.md). Catching up millions of groups without hurting clients.

@@ -148,3 +148,29 @@ func goBackAndCompare(t *testing.T, way string) {
 	}
 	c.hasTheBytesOf(maildir)
 }
+
+func TestARestoredClusterSweepsTheBytesOfRemovedMail(t *testing.T) {
+	t.Parallel()
+	const address = "ada@example.com"
+	dir := t.TempDir()
+	backup := "file://" + dir + "/backup"
+	start(t, quorateProgram, "serve", "--listen=127.0.0.1:0", "--dir", dir+"/first")
+	run(t, quorateProgram, "backup", "start", "--to", backup, "--dir", dir+"/first")
+	run(t, quorateProgram, "backup", "wait", "--dir", dir+"/first")
+	addresses, _ := start(t, quorateProgram, "serve", "--listen=127.0.0.1:0", "--dir", dir+"/second", "--restore-from", backup)
+	db := storeAt(t, addresses[0])
+	a := db.account(address)
+	must(0, a.register(running.Password))
+	must(0, a.deliver([]byte(note)))
+	c := loginAt(t, db, address)
+	c.has("SELECT INBOX", "t OK")
+	c.is(`STORE 1 +FLAGS.SILENT (\Deleted)`)
+	c.is("CLOSE")
+	chunksAfterSweep := func(now time.Time) int {
+		must(0, a.sweep(now))
+		return must(db.client.Count(t.Context(), datastore.NewQuery("Chunk").Ancestor(a.root)))
+	}
+	if young, old := chunksAfterSweep(time.Now()), chunksAfterSweep(afterAnyImport()); young != 1 || old != 0 {
+		t.Errorf("%d chunks are kept at first, and %d after a day", young, old)
+	}
+}
