@@ -78,7 +78,7 @@ func (a account) write(m *message, raw []byte, publish func(finish func(*txn) er
 
 // sweep deletes the chunks that unfinished uploads and removed messages have left, if those are old enough at that time.
 func (a account) sweep(now time.Time) error {
-	offset, err := a.versionOffset()
+	offset, err := a.offsetOfLeftovers()
 	if err != nil {
 		return err
 	}
@@ -99,6 +99,19 @@ func (a account) sweep(now time.Time) error {
 	}
 	never := func(*txn, *message) (bool, error) { return false, nil }
 	return cmp.Or(err, a.deleteInBatches(uploads, never), a.deleteInBatches(leftovers, isRewritten))
+}
+
+// offsetOfLeftovers spares the write that measures the offset of versions, unless a sweep will need it.
+func (a account) offsetOfLeftovers() (time.Duration, error) {
+	var keys []*datastore.Key
+	err := a.read(func(tx *txn) (err error) {
+		keys, err = tx.query(datastore.NewQuery("Leftover").Ancestor(a.root).KeysOnly().Limit(1), nil)
+		return err
+	})
+	if len(keys) == 0 {
+		return 0, err
+	}
+	return a.versionOffset()
 }
 
 // One transaction of a sweep has at most so many bodies, and so much mail. A commit may delete 512 MiB.
