@@ -328,9 +328,9 @@ async fn await_stamps(rig: &Rig, region: Region, ahead: i64) {
             else {
                 panic!("it has no stamp")
             };
-            // A version is lifted above the times that have been closed.
-            let versions = before - 2 + ahead..=now() + 2 + ahead.max(0);
-            is_now(stamp.seconds) && versions.contains(&(result.version / 1_000_000))
+            // An update time is lifted above the times that have been closed.
+            let times = before - 2 + ahead..=now() + 2 + ahead.max(0);
+            is_now(stamp.seconds) && times.contains(&result.update_time.unwrap().seconds)
         })
     })
     .await;
@@ -351,7 +351,8 @@ async fn stamps_follow_clocks_that_most_regions_put_right_without_a_restart() {
     let clock = FakeClock::new();
     let rig =
         Rig::start_with(|options| AMERICAN_NODES.iter().for_each(|it| clock.give_to(it, options))).await;
-    for (offset, ahead) in [("+1d", 86_400), ("-1d", -86_400)] {
+    // The slow date comes first, since no stamp goes back behind the correction of a fast one.
+    for (offset, ahead) in [("-1d", -86_400), ("+1d", 86_400)] {
         restart_with_clocks(&rig, &clock, offset).await;
         await_stamps(&rig, UsEast, ahead).await;
         clock.set("+0");
