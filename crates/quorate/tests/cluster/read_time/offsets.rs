@@ -8,7 +8,7 @@ use quorate_lab::Region::{UsEast, UsWest};
 use super::clocks::{ahead_by, restart};
 use crate::build;
 use crate::client::{Client, pb};
-use crate::open::insist;
+use crate::open::{all_of, insist};
 use crate::rig::eventually;
 use crate::spanning::{set, sum};
 
@@ -67,6 +67,10 @@ async fn true_times_can_be_read_exported_and_backed_up_after_a_wrong_date() {
     for (result, total) in [(&first, 20), (&second, 200)] {
         assert_eq!(insist(async || sum(&west, at(result), "A", [1, 2]).await).await, total);
     }
+    let alone = commit(&east, &[set("A", 3, 0)]).await;
+    let stored = insist(async || west.query(None, all_of("A")).await).await.entity_results;
+    let times = Vec::from_iter(stored.iter().map(|it| it.update_time));
+    assert_eq!(times, [&second, &second, &alone].map(|it| it.update_time));
     let time = first.update_time.unwrap();
     let export = rig.command(&format!("export --project test --time {time}"));
     assert_eq!(export.matches(r#""integerValue":"10""#).count(), 2, "{export}");
