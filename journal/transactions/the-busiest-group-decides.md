@@ -59,9 +59,14 @@ Below three signs the first mutation's group decides, which saves the referral.
 
 Nine rules of `SpanRule` stand for these and for the Finish itself. Without any one, a script fails, and so does some seed.
 
+The check has a new sort of bank, in which most transactions share one group. One round with only banks, seven faults and 58,645 operations
+found no wrong answer. It failed all the same, since 17 ordinary requests failed while no fault was active. It had three cores of a machine whose load
+was about 100, where the code from before the change failed too. So that round shows nothing about times, and is to be repeated on a quiet machine.
+
 ## What is left
 
 - **A burst on an idle calendar** locks it in the first quarter of a second, before any copy shows a sign. Those bookings queue for three seconds,
   and most are aborted once. A gateway's commit that finds its Lock blocked could start again with a referral, as a second node would.
+- **A read of the `Bustle` that fails, or takes 200 ms, counts as idle.** So an overloaded region can go back to locking the calendar.
 - **A second busy group** still takes about five transactions a second. So does the busiest after a query without an ancestor.
 - **An empty intent raises its group's version,** and two transactions that only read that group can now hold each other up.
