@@ -39,7 +39,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A penalty that never ended](protocol/a-penalty-that-never-ended.md). A healthy reader that never got its lease back.
 - [A reserve for times that are closed early](protocol/a-reserve-for-early-times.md)
 - [A stand-in keeps nothing](protocol/a-stand-in-keeps-nothing.md). A write counts for its client's region, whichever region serves it.
-- [An offset between versions and the time (not built)](protocol/an-offset-for-versions.md)
+- [An offset between versions and the time](protocol/an-offset-for-versions.md)
 - [Closed times as built](protocol/closed-times-as-built.md). The rule that came of the design and its review, and where it differs from both.
 - [Closed times](protocol/closed-times.md). A design for versions that follow the serial order, and for times that are read only once they are closed.
 - [Catching up without hurting clients](protocol/coming-back.md). Catching up millions of groups without hurting clients.
@@ -99,10 +99,12 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Every path that answers or checks a read](transactions/every-path-of-a-read.md). Which function proves each answer current, confirmed and free of locks.
 - [Knowing that an answer was read](transactions/knowing-that-an-answer-was-read.md)
 - [Libraries that repeat commits use a gateway](transactions/libraries-that-repeat-commits-use-a-gateway.md). A node refuses the commits that their library may send twice, unless an operator allows them.
+- [A node has one commit function](transactions/one-commit-function.md). The same steps for a gateway, a direct caller and a commit without an id.
 - [Provisional reads](transactions/provisional-reads.md). A transaction may read what has only been proposed, and the log checks the bytes that it saw.
 - [Queues](transactions/queues.md). A message waits in its sender's outbox, anybody may deliver it, and the receiver's mark makes that happen once.
 - [Reads at an earlier time](transactions/read-time.md). A `read_time` executes logged entries over a kept checkpoint, so that a write stores nothing for it.
 - [A group's rows, and indexes that hold the entity](transactions/rows-and-covering-indexes.md). A group's rows, and a listing in one scan.
+- [The busiest group of a transaction decides it, and takes no lock](transactions/the-busiest-group-decides.md). A shared calendar takes bookings that each also write a guest's group (bug 6051).
 - [The replies of one read show all of a transaction or none](transactions/the-replies-of-one-read.md)
 - [A transaction is compressed once, where it is made](transactions/transactions-are-compressed.md). What a write costs the WAN.
 - [A transaction lives at one node, and the log has the last word](transactions/transactions-at-home.md). Answers that are safe for clients which resend and retry.

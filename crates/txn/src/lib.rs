@@ -1,14 +1,15 @@
 //! How transactions begin, commit and are settled. There is no I/O here: the caller tells the time, draws the random
 //! numbers, and sends what it is told to.
 //!
-//! A transaction's reads live at its *home*, which is one worker of one node ([`Table`], and `home.rs`). Only the home puts
+//! A transaction's reads live at its *home*, which is one worker of one node ([`Table`], and [`home`]). Only the home puts
 //! the mutations of a transaction that has read in a log, and only once. One group, the *primary*, decides the transaction:
 //! its log takes either the commit or a cancellation first. To *settle* a transaction is to send that cancellation.
 //!
 //! So whoever settles must know the primary. There are two ways in:
 //!
-//! - A gateway's [`Coordinator`] writes the primary in its [`CommitList`] before it sends the commit. It gives commits
-//!   without an id one too, and [`Echoes`] keeps a client's own copies of those from applying after a crash.
+//! - A gateway's [`Coordinator`] writes the first mutation's group in its [`CommitList`] before it sends the commit. That group
+//!   is the primary, or refers to it. The gateway gives commits without an id one too,
+//!   and [`Echoes`] keeps a client's own copies of those from applying after a crash.
 //! - For a client that calls a node directly, the home records the primary in a second log (`api/src/datastore/fence.rs`).
 //!
 //! A transaction over several groups ends in the same way, after its home has locked the groups that it writes ([`spanning`]).
@@ -20,7 +21,7 @@
 mod coordinator;
 mod echoes;
 mod handle;
-mod home;
+pub mod home;
 mod list;
 mod message;
 pub mod queue;
