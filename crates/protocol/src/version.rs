@@ -40,6 +40,8 @@ pub enum Feature {
     ZstdPagesAndBackups,
     /// Nodes ask each other who makes their load.
     Top,
+    /// The map has offsets between versions and the time, and a node stores the dates that it has used.
+    VersionOffsets,
 }
 
 impl Feature {

@@ -103,6 +103,9 @@ async fn a_demos_gateways_serve_while_their_region_is_dark_and_across_their_own_
     let (count, ()) = tokio::join!(client.count(1), rig.inject(Fault::Start { node: gateway.name() }));
     assert_eq!(count.unwrap(), 2);
 
+    rig.inject(Fault::Throttle { node: gateway.name(), percent: 50 }).await;
+    assert_eq!(client.count(1).await.unwrap(), 2);
+
     let pid = listed()[0].pid.unwrap();
     nix::sys::signal::kill(nix::unistd::Pid::from_raw(pid as i32), nix::sys::signal::SIGKILL).unwrap();
     eventually("the demo starts it again", async || listed()[0].pid.is_some_and(|next| next != pid)).await;
