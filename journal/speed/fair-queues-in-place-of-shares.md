@@ -39,3 +39,21 @@ A search that outgrows its 30 ms now takes a free thread for long reads and goes
 
 - **Raising a flow to the queue's clock whenever it was charged.** A job's cost is known only when it ends, so the clock jumped by whole jobs, and flows with short jobs lost their credit. With jobs of 2, 20 and 200 ms, the three projects got 60, 64 and 116 s of four threads in a minute. The clock is now the least that any waiting flow has used, and only an idle flow is raised to it.
 - **Giving the merged class of strangers the sum of its parts,** half of the other work. Beside turns of 50 ms it made turns of 112 ms, so it has the 30% that new connections had.
+
+## What it gains, and what it costs
+
+In simulated time, eight projects with jobs of 2 to 300 ms each get 29 to 31 s of four threads in a minute.
+
+An import of 40,000 small groups into `quorate serve` ran beside a neighbour that wrote ten times a second. The builds alternated three times on four cores of a very busy machine, with files in memory, so trust only the large differences.
+
+| | `c604fd7e` | With fair queues |
+|---|---|---|
+| The import alone, s | 4.7, 5.5, 5.9 | 5.8, 7.9, 8.1 |
+| Beside the neighbour | Stopped unfinished after 12 s, three times | 7.4, 6.0, 7.6 |
+| The neighbour's median write, ms | 3, 3, 4 | 48, 60, 95 |
+| Its worst | 37, 86, 59 | 990, 348, 1,025 |
+| Its failed writes | 0 | 0 |
+
+**The neighbour pays.** An import now fills the node, and a fair queue orders only what has not started. The neighbour's write still waits behind the commits that are in progress.
+The import alone was also slower in all three pairs. That was not traced. The window of commits may be too tight for it, now that it follows a worker's own turns.
+`quorate bench neighbour`, `quorate bench hostile` and the test of all floods at once were not run.

@@ -37,7 +37,9 @@ fn a_burst_that_leaves_two_seconds_of_work_fails_no_call() {
 fn twice_and_five_times_the_saturation_keep_the_rate_and_leave_no_backlog() {
     for load in [2.0, 5.0] {
         at_one_node(async |rig| {
-            rig.watch_at(load, 6).await;
+            // An overload cannot be told from a burst until the queue has filled, and the gateway's window slows that.
+            let onset = rig.watch_at(load, 20).await;
+            assert!(onset.done_per_second > 0.9 * SATURATION && onset.in_doubt == 0, "{onset:?}");
             let overloaded = rig.watch_at(load, 4).await;
             assert!(
                 overloaded.done_per_second > 0.9 * SATURATION && overloaded.reads[1] < 600,
