@@ -58,5 +58,5 @@ Even so, these runs do not show 90% of the saturated writes, or normal latency a
 
 Held calls, the rate of refusals, the rate of commits, the order of the newest first, and the class of retries with its window are gone. A worker's own turns, pool and disk now move the one window of commits.
 
-With [the shares](fair-queues-in-place-of-shares.md), 23 classes became 14. The named figures in `admission`, `turn/admission.rs` and the worker's commits, evaluation, pools, tabs and vigour went from 106 to 79. That misses the aim of half.
+With [the shares](fair-queues-in-place-of-shares.md), 23 classes became 14. The named figures in `admission`, `turn/admission.rs` and the worker's commits, evaluation, pools, tabs and vigour went from 106 to 78. That misses the aim of half.
 23 of those left belong to the window's law, which guesses where a ping has waited. They can go once pongs say that. Seven belong to the law of the adaptive limits, which was tuned on real floods and was not measured again.
