@@ -29,3 +29,5 @@ A group that is damaged, or empty in an unconfirmed state, is everybody's. Confi
 The project there has thousands of groups of its own, so the roster does not spare it. Reads at a time draw on the same share, and there are more of those since reads of several groups make cuts. That is a guess, and no fix was tried. No test in CI shows what is left.
 
 **The cost.** About 40 bytes a group, and one entry in a table for each write, from a node's first such query until an hour after it has last built an index or scanned. Shards beyond 1.5 million groups are read as before. `ScanGroups` still reads every project's groups.
+
+**The shares are gone.** They were the cause of the later failures, and [fair queues](../speed/fair-queues-in-place-of-shares.md) have replaced them. The one run of a seed since then was starved of cores, and [failed](bug-5860-expensive-work-can-fill-the-cores.md).
