@@ -397,7 +397,12 @@ impl Group {
                 let has_room = background && cx.env.links.state == crate::LinkState::Free;
                 let is_sound = |peer: &&NodeId| has_room && cx.replica.is_sound_source(cx.env, **peer);
                 let queues = sources.iter().take_while(is_sound).map(|&peer| cx.env.backlog.queue_at(peer));
-                catch_up.first_source = queues.zip(0..).min().map_or(0, |(_, place)| place);
+                // A queue tells only once many groups wait in it, and a few large ones would all be fetched from the nearest peer. So
+                // the shards of a first copy each begin with another.
+                let turn = if cx.replica.is_warming() { usize::from(cx.replica.shard.0) } else { 0 };
+                let count = queues.clone().count();
+                let shortest = queues.zip(0..).min_by_key(|&(queue, place)| (queue, (place + turn) % count));
+                catch_up.first_source = shortest.map_or(0, |(_, place)| place);
                 // The nearest peer leads the groups of this region's clients, so it has the least to spare.
                 if !background && cx.env.is_squeezed() {
                     let sound = sources.iter().take_while(|&&peer| cx.replica.is_sound_source(cx.env, peer));

@@ -214,6 +214,11 @@ impl Replica {
         self.recovery.as_ref().is_some_and(|recovery| recovery.drawn.is_some())
     }
 
+    /// Whether the replica is making its first, long copy.
+    pub fn is_warming(&self) -> bool {
+        self.recovery.as_ref().is_some_and(|recovery| !recovery.warm && recovery.step == Step::Warming)
+    }
+
     /// Whether the replica is yet to fence another node, whose disk counts as a copy until then.
     pub fn is_about_to_displace(&self, me: NodeId) -> bool {
         self.recovery.as_ref().is_some_and(|recovery| recovery.is_about_to_displace(self, me))
@@ -577,7 +582,7 @@ impl Replica {
                 .err()
                 .as_ref()
                 .map_or("its disk".into(), |it| it.describe(env.quorum())),
-            Step::Warming => "a first copy from the nearest peer".into(),
+            Step::Warming => "a first copy from its peers".into(),
             Step::TakingBack => "its peers to hear that it is back".into(),
             Step::Stopped => "its node to start again".into(),
             Step::Recording => "its peers to record its new incarnation".into(),
