@@ -38,7 +38,7 @@ pub enum Fullness {
 pub struct DiskUse {
     /// The store's files.
     pub own: u64,
-    /// The log among those, which gives way as the data grows.
+    /// The part of the log that gives way as the data grows.
     pub log: u64,
     /// What is left.
     pub free: u64,
@@ -53,7 +53,7 @@ impl Fullness {
         let reserve = (size / 100 * reserve_percent).max(LEAST_RESERVE_BYTES.min(size / 4));
         let limits = [
             (Fullness::Full, free, reserve / 2),
-            (Fullness::Short, free, reserve),
+            (Fullness::Short, free + log, reserve),
             (Fullness::Filling, free + log, size / 4),
         ];
         let is_reached = |&(level, left, limit): &(Fullness, u64, u64)| {
@@ -149,6 +149,7 @@ mod tests {
     fn neither_the_log_nor_other_programs_files_make_a_disk_full() {
         assert_eq!(Roomy.after(DiskUse { own: 80 * GB, log: 30 * GB, free: 20 * GB }, 10), Roomy);
         assert_eq!(Roomy.after(DiskUse { own: GB / 100, log: 0, free: GB / 10 }, 10), Roomy);
+        assert_eq!(Roomy.after(DiskUse { own: GB, log: GB / 2, free: GB / 5 }, 10), Roomy);
         assert_eq!(Roomy.after(DiskUse { own: GB, log: 0, free: GB / 5 }, 10), Short);
         assert_eq!(Full.after(DiskUse { own: GB, log: 0, free: 0 }, 0), Roomy);
     }

@@ -19,8 +19,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 const WEIGH_EVERY: Duration = Duration::from_secs(5);
 const MAP_CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// When the store was last weighed, and what all its files and its log took then.
-type Weight = (Instant, u64, u64);
+/// When the store was last weighed, and what its files took then.
+type Weight = (Instant, u64);
 
 impl Membership {
     /// Fails if these mutations would add data to a shard that has no room for it. The error names the disks.
@@ -79,8 +79,8 @@ impl Membership {
             if free.free > free.size / 3 * 2 {
                 return Some((Fullness::Roomy, None));
             }
-            let weigh = || (Instant::now(), node.store.folder_bytes(), node.store.sizes().log);
-            let weight @ (_, own, log) = known.unwrap_or_else(weigh);
+            let weight @ (_, own) = known.unwrap_or_else(|| (Instant::now(), node.store.folder_bytes()));
+            let log = node.store.spare_log_bytes();
             Some((before.after(DiskUse { own, log, free: free.free }, percent as u64), Some(weight)))
         });
         let fullness;

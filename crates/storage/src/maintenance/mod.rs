@@ -24,7 +24,7 @@ use crate::parts::Parts;
 use crate::transfer::install;
 use crate::{Result, checkpoint};
 use deleter::PacedDeleter;
-pub use segments::KEPT_IF_NEEDED_FOR;
+pub use segments::{KEPT_IF_NEEDED_FOR, LEAST_LOG_BYTES};
 use space::Space;
 
 /// How often a store that is in use is tidied.
@@ -330,7 +330,7 @@ impl Maintenance {
         if self.parts.engine.folder.is_nowhere() {
             return Ok(Rest::exactly(IDLE_ROUND));
         }
-        let may_wait = if self.parts.is_short_of_room.load(SeqCst) { 0 } else { self.space.deleted_bytes() };
+        let may_wait = self.space.deleted_bytes().min(self.room_for_log / 8);
         let has_freed = self.deleter.lock().free_a_piece(may_wait)?;
         Ok(if has_freed || (self.space.is_churning() && self.parts.engine.is_compacting()) {
             Rest::exactly(ROUND / 40)

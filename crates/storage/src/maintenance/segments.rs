@@ -26,7 +26,7 @@ const MAX_TRIMMED_BYTES: u64 = 256 << 20;
 /// A segment that has expired waits for this part of its age to be recycled, before it is deleted instead.
 const RECYCLED_WITHIN_PART: u32 = 12;
 /// Entries that no read at an earlier time needs may take this much, or an eighth of the tables. They serve peers that were away briefly.
-const LEAST_LOG_BYTES: u64 = 32 << 20;
+pub const LEAST_LOG_BYTES: u64 = 32 << 20;
 /// For peers that are fetching a large state, the log may grow by this much, or by an eighth of the tables.
 const MIN_TRANSFER_BYTES: u64 = 512 << 20;
 /// The segments that are spared for damaged groups may be a whole log, and this much more.
