@@ -34,6 +34,38 @@ Three things cannot be seen from inside a call.
 The log takes the first few slow calls of each five seconds, and then only one that is twice as slow. With a plain limit on the rate, a flood of calls of 250 ms would hide the one of 4 s.
 The first version wrote those lines on the event loop, which would have stood still whenever the log shared the slow disk. They now have a thread, and are dropped if that falls behind.
 
+## What it finds
+
+These are single runs of a demo of three regions, on two cores of a busy machine.
+
+| What was done | What `quorate top` said |
+|---|---|
+| Nothing, under `mail` | Nothing stands out |
+| Every sync of one node was delayed by 120 ms | That node's disk is slow, at 121 ms. Its gateway's mean commit had 179 of 201 ms under `disk` |
+| A gateway was stopped for 70 ms of every 100 | That gateway is starved, and late for 58% of the time. Its mean commit had 60 of 106 ms under `gateway` |
+
+## What it costs
+
+`c604fd7e` and `9f4c8e27` ran `quorate bench mail --gateways --writes 2000 --users 100000 --warm-up 6 --seconds 20` in turn, on 32 virtual AMD EPYC cores that ran nothing else. No call failed, and no answer was wrong.
+
+| CPU for an operation, µs | Before | After | The medians differ by |
+|---|---|---|---|
+| Nodes | 368, 329, 341, 341 | 343, 358, 344, 353 | 2.2% |
+| Gateways | 124, 124, 126, 119 | 132, 132, 129, 132 | 6.4% |
+| Together | 492, 453, 467, 460 | 475, 490, 473, 485 | **3.5%** |
+
+That misses the budget of 2%. The nodes' part is within their noise, and the gateways' is not.
+The guess had been well under a microsecond a call, by counting instructions. But at this rate a gateway sleeps between calls, and so every new function and every new line of data is a miss of the cache.
+A gateway's profile at 400 calls a second had about 3% in the new code, and no function above 0.3%.
+
+| Change | Its part of that profile |
+|---|---|
+| Ids count on from a random start, in place of the thread's generator | 0.3% |
+| The ledger takes its period from the last pulse, in place of the clock | About 0.3% |
+| A node does not name the same project again in one period | Not measured |
+
+The comparison was not repeated after those three. What is left to try is a smaller account, and following in detail only the calls that are still waiting at the next pulse.
+
 ## What is not covered
 
 A call that a node passes to another is one wait, `peer`, and its id does not go along. The time in a node's socket counts as `transit`. Watches have no ids.
