@@ -43,6 +43,7 @@ These are single runs of a demo of three regions, on two cores of a busy machine
 | Nothing, under `mail` | Nothing stands out |
 | Every sync of one node was delayed by 120 ms | That node's disk is slow, at 121 ms. Its gateway's mean commit had 179 of 201 ms under `disk` |
 | A gateway was stopped for 70 ms of every 100 | That gateway is starved, and late for 58% of the time. Its mean commit had 60 of 106 ms under `gateway` |
+| 22 groups of one shard were written, and nothing else | That shard is hot, and no single group explains it |
 
 ## What it costs
 
