@@ -29,7 +29,7 @@ Three things cannot be seen from inside a call.
 
 - **A gateway that does not run** sees only a node that seems slow. So a node's answer says how long it took, and a timer of 20 ms on each event loop measures how late the loop was. The scheduler's own figure would have missed a pause.
 - **A slow sync** looks like slow consensus. The writer keeps a sum of the time by which its syncs were over 10 ms, and a wait for consensus gives the disk as much as that sum has grown meanwhile. That overstates the disk if a majority did without it.
-- **Gateways are not members,** so nobody can ask them. Each adds its figures to one call a second, at the end of the frame, where version 13 does not look. A new request would have been one that version 13 cannot read.
+- **Gateways are not members,** so nobody can ask them. Each adds its figures to one call a second, at the end of the frame, where version 13 does not look. A new request would have been one that version 13 cannot read. At first a node dropped the figures that came with a warm read, which is most of them. The test of a paused gateway passed only while the pause made its next read cold.
 
 The log takes the first few slow calls of each five seconds, and then only one that is twice as slow. With a plain limit on the rate, a flood of calls of 250 ms would hide the one of 4 s.
 The first version wrote those lines on the event loop, which would have stood still whenever the log shared the slow disk. They now have a thread, and are dropped if that falls behind.

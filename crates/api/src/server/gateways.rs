@@ -232,6 +232,9 @@ impl<'a> Conversation<'a> {
                 {
                     Arc::make_mut(stamps).iter_mut().for_each(|(_, stamp)| *stamp = ReadStamp::NONE);
                 }
+                if let (Some(Request::Call { traced: Some(traced), .. }), Some(_)) = (&mut request, &pass) {
+                    crate::admin::top::take_report(traced);
+                }
                 let is_answered = match (&request, &pass) {
                     (Some(Request::Call { order, expires, stamps, .. }), Some(pass))
                         if uptime() < self.warm_until.get().min(*expires) =>

@@ -20,11 +20,16 @@ pub type Report = (String, Duration, Vitals);
 
 /// Begins to follow a gateway's step, under its call's own tag, and keeps the report that has come with it.
 pub fn observe_step(order: &Order, traced: Option<Traced>) -> Observed {
-    let Traced { tag, report } = traced.unwrap_or_else(|| Traced { tag: Tag::new(None), report: None });
-    report.into_iter().for_each(|report| note_report(&report.0, report.1));
-    let observed = Observed::begin(Some(order.method), tag, Wait::Other, Duration::ZERO);
+    let mut traced = traced.unwrap_or_else(|| Traced { tag: Tag::new(None), report: None });
+    take_report(&mut traced);
+    let observed = Observed::begin(Some(order.method), traced.tag, Wait::Other, Duration::ZERO);
     observed.trace().note_request(&order.request);
     observed
+}
+
+/// Keeps the report that has come with a call, whose token must be good. Most come with warm reads, which nothing else follows.
+pub fn take_report(traced: &mut Traced) {
+    traced.report.take().into_iter().for_each(|report| note_report(&report.0, report.1));
 }
 
 fn note_report(name: &str, vitals: Vitals) {

@@ -23,7 +23,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::asking::{Question, Refusal, ask, bad_request};
-pub(crate) use gateways::observe_step;
+pub(crate) use gateways::{observe_step, take_report};
 pub use rows::{Call, Group, Load, Mean, Process, Time, Top};
 
 const MAX_ROWS: usize = 100;
