@@ -78,9 +78,13 @@ func (a account) write(m *message, raw []byte, publish func(finish func(*txn) er
 
 // sweep deletes the chunks that unfinished uploads and removed messages have left, if those are old enough at that time.
 func (a account) sweep(now time.Time) error {
-	givenUp, settled := now.Add(-longestUpload), now.Add(-longestImport).UnixMicro() // A version is a time.
+	offset, err := a.offsetOfLeftovers()
+	if err != nil {
+		return err
+	}
+	givenUp, settled := now.Add(-longestUpload), now.Add(offset-longestImport).UnixMicro()
 	var uploads, leftovers []*message
-	err := a.read(func(tx *txn) (err error) {
+	err = a.read(func(tx *txn) (err error) {
 		uploads, leftovers = nil, nil
 		if _, err = tx.query(datastore.NewQuery("Upload").Ancestor(a.root), &uploads); err == nil {
 			_, err = tx.query(datastore.NewQuery("Leftover").Ancestor(a.root).FilterField("__version__", "<", settled), &leftovers)
@@ -95,6 +99,19 @@ func (a account) sweep(now time.Time) error {
 	}
 	never := func(*txn, *message) (bool, error) { return false, nil }
 	return cmp.Or(err, a.deleteInBatches(uploads, never), a.deleteInBatches(leftovers, isRewritten))
+}
+
+// offsetOfLeftovers spares the write that measures the offset of versions, unless a sweep will need it.
+func (a account) offsetOfLeftovers() (time.Duration, error) {
+	var keys []*datastore.Key
+	err := a.read(func(tx *txn) (err error) {
+		keys, err = tx.query(datastore.NewQuery("Leftover").Ancestor(a.root).KeysOnly().Limit(1), nil)
+		return err
+	})
+	if len(keys) == 0 {
+		return 0, err
+	}
+	return a.versionOffset()
 }
 
 // One transaction of a sweep has at most so many bodies, and so much mail. A commit may delete 512 MiB.

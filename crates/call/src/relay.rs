@@ -29,7 +29,6 @@ use super::results::Results;
 pub use super::retry::Previous;
 pub use super::watch::interrupted;
 use super::writes::Writes;
-pub use super::writes::groups_to_pay_for;
 use crate::message::Message;
 
 /// The number of `mutation_results` in the reply to a commit.
@@ -231,8 +230,9 @@ pub fn conclude(method: Method, ending: Ending, last: Result<Message, Status>) -
         Ending::AsHeard => return last,
         Ending::RolledBack => return Ok(Message::of(&pb::RollbackResponse {})),
         Ending::CommittedNothing(time) => {
-            let reply =
-                Results::default().into_message(true, time).expect("it has no parts that could change");
+            let reply = Results::default()
+                .into_message(true, time, &Default::default())
+                .expect("it has no parts that could change");
             return Ok(reply);
         }
         // A home that has ended the transaction has said why.

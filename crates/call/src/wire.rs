@@ -25,6 +25,8 @@ pub const OPENING: [u8; 2] = [0xf1, b'Q'];
 pub const VERSION: u8 = 1;
 /// A larger request may have to wait unread for admission, so it should have a connection apart from the others.
 pub const LARGE: usize = 256 << 10;
+/// No gateway can have a node hold its answers for longer.
+pub const LONGEST_BEAT: Duration = Duration::from_millis(10);
 /// The number of a request that wants no reply.
 pub const UNANSWERED: u64 = 0;
 
@@ -79,7 +81,7 @@ pub enum Request<'a> {
     /// Gives the token, if any, by which all later requests are judged. It may be repeated with another.
     /// The first is followed by the name of the gateway's clock.
     Hello(Option<String>),
-    /// Asks for a [`Pong`].
+    /// Asks for a [`Pong`]. It may be followed by [the link's beat](beat_in).
     Ping,
     /// Asks for the [`Chart`].
     Chart,
@@ -99,6 +101,9 @@ pub enum Request<'a> {
         origin: Option<RegionId>,
         /// What it needs because of the gateway's other calls.
         needs: Option<Needs>,
+        /// What names it. Version 13 neither sends nor heeds this.
+        #[serde(deserialize_with = "unless_absent")]
+        traced: Option<Traced>,
     },
     /// A request of the API that the gateway does not understand.
     Foreign(Foreign),
@@ -110,16 +115,31 @@ pub enum Request<'a> {
     Unwatch(u64),
 }
 
+/// The beat on which a node is to answer, if these bytes are a `Ping`. Version 13 neither sends nor heeds one.
+pub fn beat_in(request: &[u8]) -> Duration {
+    quorate_transport::frame::decode(request)
+        .map_or(Duration::ZERO, |(_, beat): (Request, Duration)| beat.min(LONGEST_BEAT))
+}
+
 /// What a call needs because of the gateway's other calls, which its node may not have seen.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Needs {
     /// A snapshot read must show every slot that was chosen longer ago.
     pub max_lag: Option<quorate_route::LagLimit>,
-    /// A commit of nothing pays for so many groups of a wide commit, whose parts follow one by one.
+    /// Nodes ignore it. Gateways of earlier releases send it, with a commit of nothing, before the parts of a wide commit.
     pub groups_to_pay_for: usize,
     /// A commit should get a higher version than this. Version 13 neither sends nor heeds it.
     #[serde(deserialize_with = "unless_absent")]
     pub above_version: Option<u64>,
+}
+
+/// What a call carries for the operator's sake.
+#[derive(Serialize, Deserialize)]
+pub struct Traced {
+    /// The names that it has at the gateway.
+    pub tag: quorate_trace::Tag,
+    /// Now and then, the gateway's name and how it has done.
+    pub report: Option<Box<(String, quorate_trace::ledger::Vitals)>>,
 }
 
 /// What a node answers.
@@ -203,7 +223,7 @@ pub struct Pong {
     pub lag: Duration,
     /// Whether its links to other regions are full. Sending calls there would then only add to that.
     pub are_links_full: bool,
-    /// Whether calls that it has refused once are waiting for room. A hedge of one would look new at another node.
+    /// Whether its commits are waiting for long. A hedge of one would only add to the work of the same replicas.
     pub has_backlog: bool,
 }
 

@@ -81,6 +81,7 @@ impl Backend for Gateway {
     const ROUTES_FOREIGN_CALLS: bool = true;
     const FOLLOWS_ANSWERS: bool = true;
     const KEEPS_WATCHED_KEYS: bool = true;
+    const OWN_TIME: quorate_trace::Wait = quorate_trace::Wait::Gateway;
 
     fn guard(&self) -> &Guard<NoTokens> {
         &self.guard
@@ -117,7 +118,8 @@ impl Backend for Gateway {
     async fn route(&self, request: Request<Body>, _: Option<NoTokens>) -> Result<Response<Body>, Status> {
         match request.uri().path() {
             "/livez" => Ok("alive\n".into_response()),
-            "/readyz" => match self.readiness() {
+            // Programs that are written for Google's emulator wait for `/`, so it succeeds only once their calls would.
+            "/" | "/readyz" => match self.readiness() {
                 Ok(()) => Ok("ready\n".into_response()),
                 Err(why) => Err(Status::unavailable(format!("not ready: {why}"))),
             },

@@ -38,6 +38,10 @@ pub enum Feature {
     DirectCommitsAreGuarded,
     /// Pages and the blocks of a backup are compressed with zstd.
     ZstdPagesAndBackups,
+    /// Nodes ask each other who makes their load.
+    Top,
+    /// The map has offsets between versions and the time, and a node stores the dates that it has used.
+    VersionOffsets,
 }
 
 impl Feature {

@@ -9,10 +9,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use quorate_admission::{CatchUpWindows, Class, Load, Rejected, Request, StandingDelay};
+use quorate_admission::{
+    CatchUpWindows, Class, Condition, Load, Rejected, Request, Span, Stamina, StandingDelay,
+};
 use quorate_protocol::{
-    Answer, GroupId, Host, LinkLoad, LinkState, NodeId, Partition, RegionId, ReplicaStatus, Saved, Stop,
-    Vigour,
+    Answer, GroupId, Host, LinkLoad, NodeId, Partition, RegionId, ReplicaStatus, Saved, Stop,
 };
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
@@ -25,8 +26,9 @@ use crate::shared::Shared;
 use crate::signal::Signal;
 use crate::snapshots::Snapshots;
 use crate::spread::load_of_memory;
-use crate::vigour::{self, Stamina};
-use crate::{Admission, AttemptError, Driver, Options, PerWorker, batch_window, boot_clock, count_refusal};
+use crate::{
+    Admission, AttemptError, Driver, Options, PerWorker, Permit, batch_window, boot_clock, count_refusal,
+};
 
 /// How often waiting requests are looked at, limits are adjusted, and snapshots are expired.
 pub(crate) const TICK: Duration = Duration::from_millis(5);
@@ -62,12 +64,8 @@ pub(crate) struct Meters {
     /// When the limits were last adjusted, and the thread's processor time then.
     adjusted: (Instant, Duration),
     expired: Instant,
-    was_overloaded: bool,
-    link_state: LinkState,
     stamina: Stamina,
-    vigour: Vigour,
-    lag: Duration,
-    is_saturated: bool,
+    condition: Condition,
 }
 
 impl Worker {
@@ -88,14 +86,7 @@ impl Worker {
         )));
         let driver = |partition| {
             let saved = saved.remove(&partition);
-            Driver::new(
-                partition,
-                saved,
-                shared.clone(),
-                admission.clone(),
-                snapshots.clone(),
-                end_of_turn.clone(),
-            )
+            Driver::new(partition, saved, shared.clone(), snapshots.clone(), end_of_turn.clone())
         };
         let drivers = Partition::all(shared.options.partitions).map(driver).collect();
         let (turns, jobs, syncs) = Default::default();
@@ -109,19 +100,16 @@ impl Worker {
             ticked: now,
             adjusted: (now, thread_time()),
             expired: now,
-            was_overloaded: false,
-            link_state: LinkState::Free,
             stamina: Stamina::default(),
-            vigour: Vigour::HasRoom,
-            lag: Duration::ZERO,
-            is_saturated: false,
+            condition: admission.own.look(Condition::of),
         };
         let (meters, lines) = (RefCell::new(meters), Default::default());
         let worker = Rc::new(Worker { index, shared, workers, drivers, admission, snapshots, meters, lines });
-        worker.configure_hosts();
+        worker.tell_hosts(worker.condition());
         spawn_local(worker.clone().run(end_of_turn));
         spawn_local(worker.clone().admit_in_turns());
         spawn_local(crate::attention::keep_watch());
+        spawn_local(quorate_turn::pulse::keep());
         worker.drivers().for_each(|driver| worker.start_vigil(driver));
         worker
     }
@@ -146,9 +134,9 @@ impl Worker {
         &self.admission
     }
 
-    /// How long its peers' messages wait for this worker's time.
-    pub fn lag(&self) -> Duration {
-        self.meters.borrow().lag
+    /// How this worker was when it last adjusted its limits.
+    pub fn condition(&self) -> Condition {
+        self.meters.borrow().condition
     }
 
     /// Whether a majority of the regions could take on the commits that this worker refuses.
@@ -193,13 +181,7 @@ impl Worker {
     fn take_over(self: Rc<Self>, partition: Partition, luggage: Luggage) {
         let driver = self.driver(partition);
         driver.arrive(luggage);
-        let Meters { is_saturated, link_state, vigour, .. } = *self.meters.borrow();
-        driver.act(|host, _| {
-            host.set_saturated(is_saturated);
-            host.set_link_state(link_state);
-            host.set_vigour(vigour);
-        });
-        self.configure_hosts();
+        self.tell_hosts(self.condition());
         self.start_vigil(driver);
         // The number may have changed again while the partition was on its way.
         self.hand_over();
@@ -217,15 +199,25 @@ impl Worker {
         request: Request,
         work: impl FnOnce(&dyn Fn() -> bool) -> T + Send + 'static,
     ) -> Result<T, Rejected> {
-        let permit = self.admission.admit(request).await?;
-        let ((sender, result), admission) = (tokio::sync::oneshot::channel(), self.admission.clone());
+        self.run_with_permit(request, |is_abandoned, _| work(is_abandoned)).await
+    }
+
+    /// The same, for work that may exchange its permit for one of another class.
+    pub(crate) async fn run_with_permit<T: Send + 'static>(
+        &self,
+        request: Request,
+        work: impl FnOnce(&dyn Fn() -> bool, &RefCell<Permit>) -> T + Send + 'static,
+    ) -> Result<T, Rejected> {
+        let permit = RefCell::new(self.admission.admit(request).await?);
+        let (sender, result) = tokio::sync::oneshot::channel();
         self.shared.pools.expensive.spawn(move || {
             let began = thread_time();
-            let result = work(&|| sender.is_closed());
-            admission.charge(request.class, request.tenant, thread_time().saturating_sub(began));
+            let result = work(&|| sender.is_closed(), &permit);
+            permit.borrow().charge(thread_time().saturating_sub(began));
             // The work counts as in progress until its result is taken, so that results cannot pile up.
             _ = sender.send((result, permit));
         });
+        let _work = quorate_trace::wait(quorate_trace::Wait::Work);
         Ok(result.await.expect("a pool does all its work").0)
     }
 
@@ -234,6 +226,7 @@ impl Worker {
         &self,
         step: impl FnOnce() -> T + Send + 'static,
     ) -> T {
+        let _work = quorate_trace::wait(quorate_trace::Wait::Work);
         self.shared.pools.expensive.run(step).await
     }
 
@@ -384,12 +377,6 @@ impl Worker {
         let demand = Demand { busy, requests_per_second, workers, cpu };
         batch_window::adjust(&demand, &self.options().batch_window);
 
-        let waiting =
-            meters.stamina.waiting(now - then, busy, batch_window::take_time_asleep(), thread_wait());
-        let is_saturated = meters.stamina.saturation(now - then, busy + waiting);
-        if std::mem::replace(&mut meters.is_saturated, is_saturated) != is_saturated {
-            self.drivers().for_each(|driver| driver.act(|host, _| host.set_saturated(is_saturated)));
-        }
         let load = Load {
             turn: meters.turns.take(),
             jobs: meters.jobs.take(),
@@ -403,31 +390,31 @@ impl Worker {
             has_readers: meters.last_read.is_some_and(|read| now < read + READS_MATTER_FOR),
             is_catching_up: self.drivers().any(|driver| driver.look(|host, _| host.is_catching_up())),
         };
+        let mut span = Span {
+            length: now - then,
+            busy,
+            asleep: batch_window::take_time_asleep(),
+            waited: thread_wait(),
+            do_others_have_room: self.drivers().any(|it| it.look(|host, _| host.do_others_have_room())),
+            load,
+        };
+        let condition = self.admission.own.act(|controller, _| {
+            controller.remove_abandoned(|waiter| waiter.is_closed());
+            meters.stamina.report(now, &mut span, controller)
+        });
+        let (load, before) = (span.load, std::mem::replace(&mut meters.condition, condition));
         *self.shared.loads[self.index].lock() = load;
-        let before = self.admission.own.look(|controller| controller.catch_up_windows());
-        self.admission.own.act(|controller, now| controller.adjust(now, &load));
-        if self.admission.own.look(|controller| controller.catch_up_windows()) != before {
-            self.configure_hosts();
+        if condition != (Condition { lag: condition.lag, ..before }) {
+            self.tell_hosts(condition);
         }
-        let state = self.admission.own.look(|controller| controller.link_state());
-        if std::mem::replace(&mut meters.link_state, state) != state {
-            self.drivers().for_each(|driver| driver.act(|host, _| host.set_link_state(state)));
-        }
-        let is_overloaded = self.admission.is_overloaded();
-        meters.lag = vigour::lag(&load.links);
-        let has_stand_ins = self.drivers().any(|driver| driver.look(|host, _| host.do_others_have_room()));
-        let vigour = meters.stamina.judge(now, now - then, &load, has_stand_ins);
-        if std::mem::replace(&mut meters.vigour, vigour) != vigour {
-            self.drivers().for_each(|driver| driver.act(|host, _| host.set_vigour(vigour)));
-        }
-        match (std::mem::replace(&mut meters.was_overloaded, is_overloaded), is_overloaded) {
+        match (before.is_overloaded, condition.is_overloaded) {
             (false, true) => {
                 tracing::warn!(worker = self.index, ?load, "overloaded: holding calls or commits back")
             }
             (true, false) => tracing::info!(worker = self.index, "no longer overloaded"),
             _ => {}
         }
-        let is_calm = !self.admission.are_links_full()
+        let is_calm = !condition.are_links_full
             && self.drivers().all(|driver| driver.look(|host, _| is_untroubled(host)));
         let load = demand.load().max(load_of_memory(self.fullness()));
         self.report_load(now, now - then, is_calm.then_some(load));
@@ -451,10 +438,17 @@ impl Worker {
         }
     }
 
-    fn configure_hosts(&self) {
-        let CatchUpWindows { catch_up, demand } = self.admission.own.look(|it| it.catch_up_windows());
+    fn tell_hosts(&self, Condition { is_saturated, vigour, link_state, windows, .. }: Condition) {
+        let CatchUpWindows { catch_up, demand } = windows;
         let [catch_up, demand] = [catch_up, demand].map(|window| self.options().share(window));
-        self.drivers().for_each(|driver| driver.act(|host, _| host.set_windows(catch_up, demand)));
+        for driver in self.drivers() {
+            driver.act(|host, _| {
+                host.set_saturated(is_saturated);
+                host.set_link_state(link_state);
+                host.set_vigour(vigour);
+                host.set_windows(catch_up, demand);
+            });
+        }
     }
 }
 

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::future::LocalBoxFuture;
-use quorate_admission::{Class, Rejected, Request};
+use quorate_admission::{Class, Priority, Rejected, Request};
 use quorate_cluster::Directory;
 use quorate_entity::Format;
 use quorate_entity::Outcome;
@@ -71,6 +71,11 @@ impl Router {
         } else {
             Format::Five
         }
+    }
+
+    /// How the cluster's versions stand to the time.
+    pub fn offsets(&self) -> impl std::ops::Deref<Target = Arc<quorate_entity::Offsets>> + use<> {
+        self.replicas().directory.offsets()
     }
 
     pub(crate) fn start(
@@ -133,8 +138,9 @@ impl Router {
         let (tenant, bytes) = (request.txn.tenant, request.txn.body.len());
         let (is_large, mut _permit) = (bytes > self.worker().options().protocol.large_entry, None);
         if is_large {
-            let permit = self
-                .admit_unless_cut_off(Request::new(Class::LargeRoute, tenant).holding(bytes).by(deadline));
+            // It was paced as it came in, and waits only for room.
+            let request = Request::new(Class::Upload, tenant).holding(bytes).with(Priority::Prepaid);
+            let permit = self.admit_unless_cut_off(request.by(deadline));
             _permit = Some(
                 Box::pin(permit).await?.ok_or(Error::Unavailable { why: NO_MAJORITY.into(), sent: false })?,
             );
@@ -185,6 +191,7 @@ impl Router {
     ) -> Option<Bytes> {
         self.replicas().directory.member(to)?;
         let (size, question) = (question.len(), WorkerRequest::Transaction(question));
+        let _waiting = quorate_trace::wait(quorate_trace::Wait::Peer);
         let asking = self.replicas().client.call_until(to, &question, size, expires);
         let answer: Result<Bytes, AttemptError> =
             tokio::time::timeout(expires.since(uptime()), asking).await.ok()?.ok()?;

@@ -6,6 +6,7 @@ mod digests;
 pub(crate) mod fitness;
 mod groups;
 mod narrow_links;
+mod pushed_floors;
 mod replicas;
 mod turns;
 mod votes;
@@ -16,6 +17,7 @@ use std::time::Duration;
 pub use barrier::{Lag, ShardBarrier};
 use digests::Digests;
 use groups::Groups;
+use pushed_floors::Pushing;
 
 use crate::backlog::Backlog;
 use crate::context::{Env, Random, UnappliedShares};
@@ -59,6 +61,9 @@ pub struct Host {
     /// The shards in which a peer waits for this node, which has no replica of them.
     summoned: BTreeSet<Shard>,
     taking_census: BTreeSet<Shard>,
+    /// The shards that are fencing an absent leader.
+    fencing: BTreeSet<Shard>,
+    pushing: Pushing,
     groups_due: Instant,
     replicas_due: Instant,
     housekeeping_due: Instant,
@@ -86,6 +91,8 @@ impl Host {
             now,
             started: now,
             date: None,
+            // Script: times/a_pushed_floor_outlasts_a_crash
+            pushed_floor: if Rule::RestartTakesTheFloorLimit.is_off() { 0 } else { saved.floor_limit },
             applications: Applications::new(settings.first_reads),
             me,
             settings,
@@ -113,6 +120,8 @@ impl Host {
             at_barrier: BTreeSet::new(),
             summoned: BTreeSet::new(),
             taking_census: BTreeSet::new(),
+            fencing: BTreeSet::new(),
+            pushing: Pushing::resuming(saved.floor_limit),
             groups_due: now,
             replicas_due: now,
             housekeeping_due: now + HOUSEKEEPING_EVERY,
@@ -209,6 +218,10 @@ impl Host {
                 self.env.links.on_pong(now, peer, pong);
                 self.pass_barriers();
             }
+            Message::Floor { floor, is_wanted } => self.on_pushed_floor(peer, floor, is_wanted),
+            Message::Ceiling(ceiling) => {
+                self.env.links.all.get_mut(peer).into_iter().for_each(|it| it.ceilings.theirs = Some(ceiling))
+            }
             Message::Shard(shard, ShardMessage::Claim(claim)) if self.replicas.get(shard).is_none() => {
                 self.note_summons(shard, &claim)
             }
@@ -218,12 +231,18 @@ impl Host {
                 message @ (ShardMessage::Close(_)
                 | ShardMessage::Floors(_)
                 | ShardMessage::AskCensus { .. }
-                | ShardMessage::CensusTaken { .. }),
+                | ShardMessage::CensusTaken { .. }
+                | ShardMessage::AskAllowance { .. }
+                | ShardMessage::Allowed { .. }),
             ) => {
+                let brings_floors = matches!(message, ShardMessage::Floors(_));
                 if let Some(replica) = self.replicas.get_mut(shard) {
                     replica.receive(&mut self.env, peer, message);
                     self.unfinished.extend(replica.has_bars_to_set().then_some(shard));
                     self.taking_census.extend(replica.is_taking_census().then_some(shard));
+                }
+                if self.advance_fence(shard) || brings_floors {
+                    self.wake_reads_in_doubt(shard);
                 }
             }
             Message::Shard(shard, message) => {
@@ -480,7 +499,8 @@ impl Host {
     /// When [`Host::tick`] is next due.
     pub fn deadline(&self) -> Instant {
         let groups = self.groups.has_busy().then_some(self.groups_due);
-        let has_shards = !self.unfinished.is_empty() || !self.taking_census.is_empty();
+        let has_shards =
+            [&self.unfinished, &self.taking_census, &self.fencing].iter().any(|it| !it.is_empty());
         let replicas = (has_shards || self.env.backlog.has_queued()).then_some(self.replicas_due);
         [groups, replicas, Some(self.env.links.next_ping())]
             .into_iter()
@@ -517,6 +537,7 @@ impl Host {
             self.replicas_due = now + POLL_REPLICAS_EVERY;
             self.poll_replicas();
             self.advance_censuses();
+            self.advance_fences();
         }
         if self.housekeeping_due <= now {
             self.housekeeping_due = now + HOUSEKEEPING_EVERY;
@@ -602,6 +623,9 @@ impl Host {
     /// Sends what has become durable. Every call ends with this, so that no pong can name a position whose
     /// votes are not yet in the stream.
     fn finish(&mut self) {
+        if self.env.links.next_ping() <= self.env.now {
+            self.push_floors();
+        }
         while let Some(action) = self.env.writer.next_due() {
             match action {
                 AfterSync::Vote(vote) => self.send_vote(vote),

@@ -1,5 +1,7 @@
 //! One node's replica of one shard: its status, and which nodes count as its four peers.
 
+mod absence;
+mod allowance;
 mod bars;
 mod census;
 mod farewell;
@@ -20,13 +22,16 @@ mod void;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+pub use allowance::Allowance;
 pub(crate) use census::Progress;
 use floors::Closing;
 pub use floors::Floors;
+pub(crate) use floors::MAX_GAP;
 pub use mandate::Mandate;
 use marks::Marks;
 pub(crate) use pull::PageBudget;
 use recovery::Recovery;
+pub(crate) use reserve::FREE_LEAD;
 use stream::{Checkpoint, Stream};
 use void::Succession;
 pub use void::{Void, Voiding};
@@ -112,6 +117,8 @@ pub(crate) struct Replica {
     pub copies: VecDeque<(GroupId, Stored)>,
     /// The round of pings that each waiting read needs, in order.
     pub barriers: VecDeque<(u64, GroupId)>,
+    /// The groups whose reads wait for a peer's floor, or for the shard's fence.
+    pub in_doubt: BTreeSet<GroupId>,
     recovery: Option<Recovery>,
     succession: Succession,
     closing: Closing,
@@ -120,6 +127,9 @@ pub(crate) struct Replica {
     /// As in [`ReplicaRecord::census`].
     pub census: crate::Census,
     counting: census::Counting,
+    /// The newest first.
+    allowances: Vec<allowance::Remembered>,
+    absences: Vec<absence::Absence>,
     /// The regions whose replica has a new holder, so that groups must forget what they heard from the old
     /// one.
     pub replaced: RegionSet,
@@ -166,6 +176,7 @@ impl Replica {
             is_mostly_stale: false,
             copies: VecDeque::new(),
             barriers: VecDeque::new(),
+            in_doubt: BTreeSet::new(),
             recovery: None,
             succession: Succession::resuming(record.void),
             closing: Closing::resuming(record.floors),
@@ -173,11 +184,15 @@ impl Replica {
             reserving: reserve::Reserving::resuming(record.reserve),
             census: record.census,
             counting: Default::default(),
+            allowances: Vec::new(),
+            absences: Vec::new(),
             replaced: RegionSet::NONE,
         };
         if let ReplicaStatus::Recovering { .. } = record.status {
             replica.recovery = Some(Recovery::new(env, Mandate::Resume));
         }
+        replica.take_pushed_floor(env);
+        env.note_floor(replica.floor(env.me.region));
         replica.save(env);
         replica
     }
@@ -311,6 +326,12 @@ impl Replica {
             ShardMessage::Census(census) => self.on_census(peer, &census),
             ShardMessage::Reserve { time, sent } => self.on_reserve(env, peer, time, sent),
             ShardMessage::Reserved { time, sent } => self.on_reserved(env, peer, time, sent),
+            ShardMessage::AskAllowance { region, incarnation, sent } => {
+                self.on_ask_allowance(env, peer, (region, incarnation), sent)
+            }
+            ShardMessage::Allowed { region, incarnation, sent, allowance } => {
+                self.on_allowed(peer, (region, incarnation), sent, allowance)
+            }
         }
     }
 
@@ -453,7 +474,8 @@ impl Replica {
             self.drop_goals(env);
         }
         self.status = status;
-        (self.closing.closed, self.closing.closed_to_fence, self.counting) = Default::default();
+        (self.closing.closed, self.closing.closed_to_count, self.closing.of_majority) = Default::default();
+        self.counting = Default::default();
         self.unused.take_if(|_| status == ReplicaStatus::Good && !Rule::VacancyEndsBeforeVotes.is_off());
         self.succession.begin_again();
         self.witnessed = env.quorum().each(|_| None);
@@ -465,6 +487,7 @@ impl Replica {
         self.save(env);
         self.announce(env);
         self.choose_peers(env);
+        (self.allowances, self.absences) = Default::default();
         env.out.notices.push(Notice::ReplicaStatus { shard: self.shard, status });
     }
 

@@ -187,13 +187,14 @@ impl goldenscript::Runner for Script {
 
 fn setup(options: &[(String, String)], base: Option<Settings>) -> Result<Setup, Box<dyn Error>> {
     let mut settings = Settings { shards: 1, ..base.unwrap_or_default() };
-    let mut forecasters = Nodes::ALL;
+    let (mut forecasters, mut undated) = (Nodes::ALL, Nodes::default());
     for (name, value) in options {
         match (name.as_str(), value.as_str()) {
             ("readers", "all") => settings.lease_policy = LeasePolicy::All,
             ("readers", "none") => settings.lease_policy = LeasePolicy::None,
             ("trusts_own_clock", _) => settings.trusts_own_clock = value.parse()?,
             ("forecasts", "none") => forecasters = Nodes::default(),
+            ("undated", _) => undated = value.parse()?,
             ("regions", _) => settings.quorum = value.parse::<usize>()?.try_into()?,
             ("shards", _) => settings.shards = value.parse()?,
             ("first_reads", _) => settings.first_reads = value.parse()?,
@@ -230,6 +231,9 @@ fn setup(options: &[(String, String)], base: Option<Settings>) -> Result<Setup, 
         stamp_age: USUAL_STAMP_AGE,
         closes_often: false,
         closes_early: false,
+        closes_the_past: false,
+        closes_single_groups: false,
+        undated: (undated, 1),
         forecasters,
         seed: 0,
     })
@@ -303,7 +307,7 @@ impl Stage {
                 let (shard, began) = (self.world.shard_of(self.group), self.world.now());
                 self.world.begin_close(node, shard, time);
                 self.wait(|stage| {
-                    stage.world.host(node).is_some_and(|it| it.is_closed_to_fence(shard, time))
+                    stage.world.host(node).is_some_and(|it| it.lacks_only_a_census(shard, time))
                 })?;
                 let one = self.millis_since(began);
                 self.wait(|stage| stage.world.host(node).is_some_and(|it| it.closed_until(shard) >= time))?;
