@@ -75,6 +75,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A disk that is proved old counts as lost](membership/a-disk-that-is-proved-old.md). Three disks that had lost synced writes recovered without a warning.
 - [A move is not a lost disk, and the map must not wait for itself](membership/a-move-is-not-a-lost-disk.md). Two ways in which a move stopped shards for good.
 - [A reboot beside dark regions](membership/a-reboot-beside-dark-regions.md). A planned reboot needs no operator. After a power cut, no default can spare one without giving up a promise.
+- [A region rebuilds a lost disk](membership/a-region-rebuilds-a-lost-disk.md). An empty node copies from all its peers, with zstd. If it is still slow, it counts as absent, and its neighbours share the work.
 - [A volume's name](membership/a-volumes-name.md). An image counts as a lost disk if it is on a volume of another world-wide name.
 - [An address is not an identity](membership/an-address-is-not-an-identity.md). Nodes that move, copies of nodes, and retired nodes.
 - [Only an operator creates a cluster](membership/creating-a-cluster.md). Why only an operator creates a cluster, and why a wiped founder cannot vote.
@@ -114,6 +115,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 
 ## Storage
 
+- [A backup of two bases](storage/a-backup-of-two-bases.md). A shard is copied once in each retention period, with zstd. Bases that leave out unchanged mailboxes would save nothing more.
 - [A backup's time](storage/a-backups-time.md). A backup's end is a closed version. It goes back with a clock that is put right, unless writes have used the wrong date.
 - [A bad block costs what it held](storage/a-bad-block-costs-what-it-held.md). Getting a bad block out of RocksDB without bringing back deleted rows, and the scrubber.
 - [A check of a disk reads no cache](storage/a-check-reads-no-cache.md)
@@ -129,6 +131,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Limits follow the memory](storage/limits-follow-the-memory.md). What grows in a small node under overload, and what it costs to bound that.
 - [Packages](storage/packages.md). One binary in a wheel, an archive and a Debian package, with hardware checksums in any build.
 - [Queries without an ancestor](storage/queries-without-an-ancestor.md). Indexes in memory that only name groups, and batches that compare instead of keeping a state.
+- [Rules for room](storage/rules-for-room.md). Each node records in the map how full its disk is. A shard refuses commits that add data once its replicas with room are no majority.
 - [The storage engine, and what its settings are worth](storage/storage-engine.md). Why RocksDB, and how little its settings are worth.
 - [The backup's secrets](storage/the-backups-secrets.md). Each node has the key and the credentials in files of its own. The map has only the URL and the key's fingerprint.
 - [The cache gives way](storage/the-cache-gives-way.md). Half of an overloaded node's memory was the allocator's, so the node now watches what it really takes.

@@ -6,7 +6,7 @@
 
 **The cause.** The history rests on RocksDB's snapshots, which end with the process, and do not move with a shard.
 
-**The fix.** **This bug is open,** and no fix has been tried.
+**The fix.** **This bug is open,** and no fix has been tried for restarts and moves. The log, which was trimmed by size and so cut the history short too, is now [kept by age](../storage/the-log-by-age.md).
 
 **The test.** `known_issue_3068_*`, which is expected to fail.
 
