@@ -11,6 +11,7 @@ mod cores;
 mod geography;
 mod hot;
 mod load;
+mod lone_node;
 mod mail;
 mod memory_limit;
 mod meter;

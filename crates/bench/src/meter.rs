@@ -58,6 +58,11 @@ pub fn resident_bytes(pid: u32) -> u64 {
     usage(pid).map_or(0, |(_, resident_bytes)| resident_bytes)
 }
 
+/// The CPU time that a process has used, or 0 if it has ended.
+pub fn cpu_micros(pid: u32) -> u64 {
+    usage(pid).map_or(0, |(cpu_micros, _)| cpu_micros)
+}
+
 /// One of the counters that proc_pid_io(5) describes.
 pub fn io_counter(pid: u32, name: &str) -> Option<u64> {
     let counters = fs::read_to_string(format!("/proc/{pid}/io")).ok()?;

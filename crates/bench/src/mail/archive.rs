@@ -76,7 +76,7 @@ impl Archive {
         .await
     }
 
-    async fn sum_over_users<F: Future<Output = Result<u64>>>(
+    pub(super) async fn sum_over_users<F: Future<Output = Result<u64>>>(
         &self,
         work: impl Fn(Rc<Worker>, Arc<Data>, u32) -> F + Send + Sync + 'static,
     ) -> Result<u64> {

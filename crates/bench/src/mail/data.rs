@@ -12,7 +12,7 @@ use crate::load::dice;
 
 pub const PAGE: usize = 20;
 /// With its key and other properties, a message then takes about 400 bytes.
-const HEADERS_BYTES: usize = 250;
+pub const HEADERS_BYTES: usize = 250;
 const CARD_BYTES: usize = 200;
 const ATTACHMENT_BYTES: usize = 1_000_000;
 /// Preloaded messages are numbered from 1. A delivered one's id is its time, in microseconds, and
@@ -238,9 +238,7 @@ impl Data {
         let length = if random.u16(..1000) == 0 && self.large_bodies {
             random.usize(200_000..=1_000_000)
         } else {
-            let normal =
-                (-2.0 * (1.0 - random.f64()).ln()).sqrt() * (std::f64::consts::TAU * random.f64()).cos();
-            200_000.min((2048.0 * (0.8 * normal).exp()) as usize)
+            body_length(&mut random)
         };
         let start = random.usize(..self.noise.len() - length);
         &self.noise[start..start + length]
@@ -260,6 +258,12 @@ impl Data {
         let start = dice((self.users.seed, user, id)).usize(..self.letters.len() - length);
         start..start + length
     }
+}
+
+/// The length of an ordinary body, which is log-normal.
+pub fn body_length(random: &mut fastrand::Rng) -> usize {
+    let normal = (-2.0 * (1.0 - random.f64()).ln()).sqrt() * (std::f64::consts::TAU * random.f64()).cos();
+    200_000.min((2048.0 * (0.8 * normal).exp()) as usize)
 }
 
 /// Every stretch is followed by a copy of itself.

@@ -1,8 +1,10 @@
 //! The `mail` workload: the mailboxes of a five-region mail and calendar service.
 //! `docs/performance.md` specifies it.
 
+mod aging;
 mod archive;
 mod audit;
+mod corpus;
 mod data;
 mod history;
 mod ledger;
@@ -20,7 +22,9 @@ use std::sync::atomic::Ordering;
 use anyhow::Result;
 use quorate_lab::Region;
 
+pub use aging::{Aging, Round};
 pub use archive::Archive;
+pub use corpus::Corpus;
 pub use mailer::{Mailer, Operation};
 pub use users::{Kind, Mailboxes, Users};
 

@@ -1,27 +1,21 @@
 //! `quorate bench fill`: what grows with the size of a store.
 
 use std::io::Write;
-use std::path::{Path, PathBuf};
-use std::process::Stdio;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use quorate_lab::{Region, Served};
-use tokio::process::{Child, Command};
+use anyhow::Result;
+use quorate_lab::Region;
 use tokio::time::sleep;
 
 use crate::Report;
-use crate::client::{Credentials, Endpoint, Routes};
-use crate::geography::Geography;
-use crate::load::{Generator, Slice};
+use crate::lone_node::LoneOptions;
 use crate::mail::Archive;
 use crate::memory_limit::keep_evicting;
-use crate::meter::{io_counter, resident_bytes, size};
+use crate::meter::{resident_bytes, size};
 
 const MESSAGES: i64 = 2000;
 /// About what such a mailbox takes on the disk.
-const MAILBOX_BYTES: f64 = 4.2e6;
+const MAILBOX_BYTES: f64 = 3.7e6;
 /// So many mailboxes are read from the disk at each size.
 const COLD_MAILBOXES: u32 = 100;
 const MAX_REST: Duration = Duration::from_secs(60);
@@ -34,55 +28,19 @@ pub struct Options {
     /// The sizes of the store at which to measure, in GB
     #[arg(long, value_name = "GB,...", value_delimiter = ',', default_value = "0.4,4", value_parser = crate::options::rate)]
     sizes: Vec<f64>,
-    /// The folder in which the store is made, and removed afterwards. It must be on a disk
-    #[arg(long, value_name = "DIR", default_value = ".")]
-    under: PathBuf,
     /// Decides the data [default: a fresh one]
     #[arg(long)]
     seed: Option<u32>,
-}
-
-struct Node {
-    child: Child,
-    pid: u32,
-    generator: Generator,
-}
-
-impl Node {
-    async fn start(dir: &Path) -> Result<Node> {
-        let mut command = Command::new(std::env::current_exe()?);
-        command.args(["serve", "--listen", "127.0.0.1:0", "--dir"]).arg(dir);
-        let mut child = command.stdout(Stdio::null()).stderr(Stdio::null()).kill_on_drop(true).spawn()?;
-        let address = loop {
-            ensure!(child.try_wait()?.is_none(), "`quorate serve --dir {}` has ended", dir.display());
-            if let Some(address) = Served::address(dir)
-                && quorate_lab::get(&address, "/readyz").await.is_ok()
-            {
-                break address;
-            }
-            sleep(Duration::from_millis(10)).await;
-        };
-        let mut routes = Routes { geography: Geography::ONE_NODE, ..Routes::default() };
-        let endpoint = Arc::new(Endpoint::new(&address, Credentials::load(None, None)?)?);
-        routes.endpoints.iter_mut().for_each(|endpoints| endpoints.push(endpoint.clone()));
-        let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4) as u32);
-        let (origins, process, gather) = (Region::ALL.into(), Slice::WHOLE, Duration::ZERO);
-        let generator =
-            Generator { routes, origins, process, threads, goes_first: false, by_home: false, gather };
-        Ok(Node { pid: child.id().context("the node has ended")?, child, generator })
-    }
-
-    fn counter(&self, name: &str) -> f64 {
-        io_counter(self.pid, name).unwrap_or(0) as f64
-    }
+    #[command(flatten)]
+    node: LoneOptions,
 }
 
 impl Options {
     pub async fn run(&self) -> Result<Report> {
-        let folder = tempfile::Builder::new().prefix("bench-data-").tempdir_in(&self.under)?;
+        let folder = self.node.folder()?;
         let (dir, seed) = (folder.path(), self.seed.unwrap_or_else(|| fastrand::u32(..)));
         let (_evicting, mut report) = (keep_evicting(vec![dir.to_owned()])?, Report::new(seed));
-        let (mut node, mut count) = (Node::start(dir).await?, 0);
+        let (mut node, mut count) = (self.node.start(dir).await?, 0);
         for gb in &self.sizes {
             let mut add = |name: &str, value: f64| {
                 // A large store takes hours, so each figure is shown as it comes.
@@ -98,11 +56,11 @@ impl Options {
             add("bytes_written_for_each_loaded", (node.counter("write_bytes") - written) / stored);
             add("memory_while_loading_mib", (resident_bytes(node.pid) >> 20) as f64);
             add("folder_gb", size(dir) as f64 / 1e9);
-            add("files", std::fs::read_dir(dir.join("state"))?.count() as f64);
+            add("files", std::fs::read_dir(dir.join("data/state"))?.count() as f64);
 
-            node.child.kill().await?;
+            node.kill().await?;
             let began = Instant::now();
-            node = Node::start(dir).await?;
+            node = self.node.start(dir).await?;
             add("restart_after_a_kill_seconds", began.elapsed().as_secs_f64());
             add("memory_after_it_mib", (resident_bytes(node.pid) >> 20) as f64);
 
@@ -122,7 +80,7 @@ impl Options {
             add("cold_body_read_calls", (node.counter("syscr") - calls) / bodies as f64);
             add("cold_body_kb_from_the_disk", (node.counter("read_bytes") - read) / 1e3 / bodies as f64);
         }
-        node.child.kill().await?;
+        node.kill().await?;
         Ok(report)
     }
 }

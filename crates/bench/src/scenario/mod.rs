@@ -1,5 +1,6 @@
 //! The benchmarks. Each writes a schedule, runs a workload to it, and draws its conclusions.
 
+mod aged;
 mod attacks;
 mod beyond_memory;
 mod comeback;
@@ -49,6 +50,7 @@ pub enum Benchmark {
     Outage(copy::Outage),
     Refill(copy::Refill),
     Fill(fill::Options),
+    Aged(aged::Options),
     Travel(travel::Options),
     Watch(watch::Options),
     Grow(fleet::Grow),
@@ -78,6 +80,7 @@ impl Benchmark {
             Benchmark::Outage(options) => options.run().await,
             Benchmark::Refill(options) => options.run().await,
             Benchmark::Fill(options) => options.run().await,
+            Benchmark::Aged(options) => options.run().await,
             Benchmark::Travel(options) => options.run().await,
             Benchmark::Watch(options) => options.run().await,
             Benchmark::Grow(options) => options.run().await,
