@@ -17,6 +17,14 @@ struct Bytes {
 
 inline Bytes Lend(const rocksdb::Slice& slice) { return {slice.data(), slice.size()}; }
 
+// What RocksDB's manifest says about a table. `oldest` and `newest` are sequence numbers.
+struct TableFacts {
+  Bytes family, name, first, last;
+  uint64_t size, entries, deletions, oldest, newest;
+  int level;
+  bool has_blobs;
+};
+
 // An owned reference to a Rust `Watcher`. C++ gives it back by calling `quorate_release_watcher` once.
 struct Watcher;
 // The same for the function that lets a thread rest, and `quorate_release_rest`.
@@ -26,12 +34,15 @@ extern "C" {
 bool quorate_may_skip(const Watcher* watcher, uint64_t table, Bytes after, Bytes before, bool is_read_error);
 bool quorate_survives(const Watcher* watcher, Bytes failure);
 void quorate_release_watcher(const Watcher* watcher);
-void quorate_rest(const Rest* rest, bool is_flush);
+// Returns whether that kind of job is so far behind that it must not give way to other threads.
+bool quorate_rest(const Rest* rest, bool is_flush);
 void quorate_release_rest(const Rest* rest);
 void quorate_copy_manifest(Bytes folder);
 // Reads for this thread's check of the disk. It shortens `length` at the end of the file, and gives a `failure`, which is
 // a `std::string`, to `quorate_note_failure`.
 bool quorate_read_disk(Bytes path, uint64_t offset, size_t* length, char* into, void* failure);
+// Adds to a Rust `Vec` of tables.
+void quorate_note_table(void* tables, const TableFacts* facts);
 // Appends text to a Rust `String`.
 void quorate_append(void* text, Bytes more);
 }

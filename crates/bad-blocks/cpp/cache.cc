@@ -4,6 +4,8 @@
 // makes a search miss a row, and no checksum of that row can notice. So each block is hashed as it enters the cache and
 // at every lookup. One that has changed is dropped, and RocksDB reads it from its file again.
 
+#include <array>
+#include <atomic>
 #include <deque>
 #include <memory>
 
@@ -74,6 +76,10 @@ class CheckedCache : public CacheWrapper {
                 Priority priority, const Slice&, CompressionType) override {
     // This would only be charged for the one block that a compaction is reading, which goes on without it.
     if (!object) return Status::MemoryLimit();
+    if (handle && helper->role == CacheEntryRole::kDataBlock && charge > kLargeBlockBytes && !IsWantedAgain(key)) {
+      *handle = CreateStandalone(key, object, helper, charge, true);
+      return *handle ? Status::OK() : Status::MemoryLimit();
+    }
     auto* sealed = new Sealed(object, helper);
     const Status status = target_->Insert(key, sealed, sealed->OwnHelper(), charge + sizeof(Sealed), handle, priority);
     if (!status.ok()) delete sealed;
@@ -117,6 +123,17 @@ class CheckedCache : public CacheWrapper {
   }
 
  private:
+  // A packed block of large rows is usually read for one of them, which the cache of rows then keeps. Such blocks would push
+  // out indexes and filters, so one is kept only when it is read for the second time in a short while.
+  static constexpr size_t kLargeBlockBytes = 48 << 10;
+
+  bool IsWantedAgain(const Slice& key) {
+    const uint64_t hash = GetSliceHash64(key);
+    return lately_read_[hash % lately_read_.size()].exchange(hash, std::memory_order_relaxed) == hash;
+  }
+
+  std::array<std::atomic<uint64_t>, 1024> lately_read_{};
+
   const Sealed& Open(Handle* handle) const { return *static_cast<const Sealed*>(target_->Value(handle)); }
 
   static Visit Opening(const Visit& visit) {

@@ -63,6 +63,27 @@ void quorate_list_blob_files(DB** db, void* numbers) {
   }
 }
 
+void quorate_list_tables(DB** db, void* tables) {
+  std::vector<LiveFileMetaData> files;
+  (*db)->GetLiveFilesMetaData(&files);
+  for (const auto& file : files) {
+    const TableFacts facts{Lend(file.column_family_name), Lend(file.name), Lend(file.smallestkey), Lend(file.largestkey),
+                           file.size, file.num_entries, file.num_deletions, file.smallest_seqno, file.largest_seqno,
+                           file.level, file.oldest_blob_file_number != 0};
+    quorate_note_table(tables, &facts);
+  }
+}
+
+bool quorate_compact_range(DB** db, ColumnFamilyHandle** family, Bytes first, Bytes last, bool empties_blobs,
+                           void* failure) {
+  CompactRangeOptions options;
+  // Deletions may have reached the last level already, while a snapshot still needed what they cover.
+  options.bottommost_level_compaction = BottommostLevelCompaction::kForceOptimized;
+  if (empties_blobs) options.blob_garbage_collection_age_cutoff = 1;
+  const Slice bounds[] = {first.slice(), last.slice()};
+  return Report((*db)->CompactRange(options, *family, &bounds[0], &bounds[1]), failure);
+}
+
 void quorate_drop_cached_blocks(DB** db) {
   const Options options = (*db)->GetOptions();
   const auto* table_options = options.table_factory->GetOptions<BlockBasedTableOptions>();

@@ -228,7 +228,8 @@ class ReopenedFile : public FSRandomAccessFile {
 
   // Any failure is left for a read that may wait to find again.
   IOStatus ReadAtOnce(uint64_t offset, size_t length, Slice* result, char* scratch) const {
-    constexpr size_t kMaxLength = 64 << 10;
+    // A longer block is a packed one of large rows, and unpacking it takes much of the time that a worker has for a read.
+    constexpr size_t kMaxLength = 24 << 10;
     const iovec into{scratch, length};
     if (const auto file = open_.FindAtOnce(slot_); file && length <= kMaxLength) {
       const int descriptor = Descriptor::Of(*file);

@@ -7,9 +7,9 @@
 
 #include <memory>
 #include <string_view>
+#include <utility>
 
 #include "bridge.h"
-#include "rocksdb/listener.h"
 #include "rocksdb/options.h"
 #include "rocksdb/rate_limiter.h"
 
@@ -22,14 +22,17 @@ constexpr int64_t kBytesBetweenRests = 256 << 10;
 
 // RocksDB itself offers only the lowest priority. A thread would then get a sixtieth of a busy core, although it
 // sometimes holds a lock that readers need. Ten steps lower it gets a tenth, and all that nobody else wants.
-class GivingWay : public EventListener {
- public:
-  void OnCompactionBegin(DB*, const CompactionJobInfo&) override {
-    char name[16] = {};
-    pthread_getname_np(pthread_self(), name, sizeof name);
-    if (std::string_view(name) == "rocksdb:low") setpriority(PRIO_PROCESS, syscall(SYS_gettid), getpriority(PRIO_PROCESS, getpid()) + 10);
-  }
-};
+//
+// That is too little on cores that stay saturated, so a thread takes its priority back while its work is urgent. Linux allows
+// that only with `CAP_SYS_NICE`, or a high enough `RLIMIT_NICE`.
+void GiveWay(bool gives_way) {
+  static thread_local bool has_given_way = false;
+  if (std::exchange(has_given_way, gives_way) == gives_way) return;
+  char name[16] = {};
+  pthread_getname_np(pthread_self(), name, sizeof name);
+  if (std::string_view(name) != "rocksdb:low") return;
+  setpriority(PRIO_PROCESS, syscall(SYS_gettid), getpriority(PRIO_PROCESS, getpid()) + (gives_way ? 10 : 0));
+}
 
 // It counts no bytes. But it is asked before each write to a table or a blob file, and no lock is held then.
 class Resting : public RateLimiter {
@@ -39,7 +42,7 @@ class Resting : public RateLimiter {
   using RateLimiter::Request;
   // The priority is `IO_USER` while writes are stalled.
   void Request(int64_t, Env::IOPriority priority, Statistics*) override {
-    if (priority != Env::IO_USER) quorate_rest(rest_.get(), priority == Env::IO_HIGH);
+    GiveWay(priority != Env::IO_USER && !quorate_rest(rest_.get(), priority == Env::IO_HIGH));
   }
 
   int64_t GetSingleBurstBytes() const override { return kBytesBetweenRests; }
@@ -56,7 +59,6 @@ class Resting : public RateLimiter {
 }  // namespace
 
 extern "C" void quorate_pace(Options* options, const Rest* rest) {
-  options->listeners.push_back(std::make_shared<GivingWay>());
   options->rate_limiter = std::make_shared<Resting>(rest);
   options->writable_file_max_buffer_size = kBytesBetweenRests;
 }

@@ -1,6 +1,6 @@
 // RocksDB's ordinary tables, with these changes: a table with a bad index or filter still opens, a large index is
-// not pinned in memory, a new table has a sieve, and a compaction can step over blocks that cannot be read. Every other
-// read fails on them as it always did.
+// not pinned in memory, a new table has a sieve, one that is compressed with zstd has larger blocks, and a compaction can
+// step over blocks that cannot be read. Every other read fails on them as it always did.
 
 #include <algorithm>
 #include <atomic>
@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "at_once.h"
+#include "blocks.h"
 #include "bridge.h"
 #include "file/random_access_file_reader.h"
 #include "filter.h"
@@ -301,10 +302,15 @@ InternalIterator* GuardedTable::NewIterator(const ReadOptions& options, const Sl
 class GuardedFactory : public BlockBasedTableFactory {
  public:
   GuardedFactory(const BlockBasedTableOptions& options, std::shared_ptr<const Watcher> watcher)
-      : BlockBasedTableFactory(options), lazy_(Lazy(options)), watcher_(std::move(watcher)) {}
+      : BlockBasedTableFactory(options), lazy_(Lazy(options)), packed_(Packed(options)), watcher_(std::move(watcher)) {}
 
   // RocksDB clones the factory whenever one of its settings is changed.
   std::unique_ptr<TableFactory> Clone() const override { return std::make_unique<GuardedFactory>(*this); }
+
+  TableBuilder* NewTableBuilder(const TableBuilderOptions& options, WritableFileWriter* file) const override {
+    if (options.compression_type == kZSTD) return packed_->NewTableBuilder(options, file);
+    return BlockBasedTableFactory::NewTableBuilder(options, file);
+  }
 
   using TableFactory::NewTableReader;
   Status NewTableReader(const ReadOptions& read_options, const TableReaderOptions& options,
@@ -343,6 +349,11 @@ class GuardedFactory : public BlockBasedTableFactory {
     return std::make_shared<BlockBasedTableFactory>(options);
   }
 
+  static std::shared_ptr<BlockBasedTableFactory> Packed(BlockBasedTableOptions options) {
+    options.flush_block_policy_factory = std::make_shared<PackedBlocks>();
+    return std::make_shared<BlockBasedTableFactory>(options);
+  }
+
   // A bad index then fails the reads that need it, and no longer the opening of the whole database.
   bool OpenLazily(const ReadOptions& read_options, TableReaderOptions options, const std::string& path,
                   uint64_t size, std::unique_ptr<TableReader>* table) const {
@@ -353,7 +364,7 @@ class GuardedFactory : public BlockBasedTableFactory {
            lazy_->NewTableReader(read_options, options, std::move(file), size, table, false).ok();
   }
 
-  std::shared_ptr<BlockBasedTableFactory> lazy_;
+  std::shared_ptr<BlockBasedTableFactory> lazy_, packed_;
   std::shared_ptr<const Watcher> watcher_;
   std::shared_ptr<Sieve::Family> sieves_ = std::make_shared<Sieve::Family>();
 };

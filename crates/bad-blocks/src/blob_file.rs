@@ -40,6 +40,11 @@ pub fn verify_blob_file(path: &Path, family: u32) -> io::Result<Option<BlobDamag
     })
 }
 
+/// Whether a blob file lacks its header or its footer, as after a crash during its writing. RocksDB never deletes one without a footer.
+pub fn is_unfinished_blob_file(path: &Path, family: u32) -> io::Result<bool> {
+    Ok(!has_sound_frame(&direct::open(path)?, family)?)
+}
+
 /// Whether a blob file has the header and the footer without which RocksDB does not open it.
 pub(crate) fn has_sound_frame(file: &File, family: u32) -> io::Result<bool> {
     let header = direct::read(file, 0, FILE_HEADER)?;

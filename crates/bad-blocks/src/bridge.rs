@@ -8,11 +8,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use librocksdb_sys::{rocksdb_column_family_handle_t, rocksdb_options_t, rocksdb_t};
-use rocksdb::{AsColumnFamilyRef, AsRawPtr, Cache, DB, LiveFile, Options};
+use rocksdb::{AsColumnFamilyRef, AsRawPtr, Cache, ColumnFamily, DB, LiveFile, Options};
 
-use crate::{Gap, Job, Watcher};
+use crate::{Gap, Job, Table, Watcher};
 
-type Rest = Box<dyn Fn(Job) + Send + Sync>;
+type Rest = Box<dyn Fn(Job) -> bool + Send + Sync>;
 
 #[repr(C)]
 #[derive(Clone, Copy)]
@@ -33,6 +33,21 @@ impl Bytes {
     }
 }
 
+#[repr(C)]
+struct TableFacts {
+    family: Bytes,
+    name: Bytes,
+    first: Bytes,
+    last: Bytes,
+    size: u64,
+    entries: u64,
+    deletions: u64,
+    oldest: u64,
+    newest: u64,
+    level: c_int,
+    has_blobs: bool,
+}
+
 unsafe extern "C" {
     fn quorate_guard_tables(options: *mut rocksdb_options_t, watcher: *mut c_void);
     fn quorate_guard_compactions(options: *mut rocksdb_options_t, watcher: *mut c_void);
@@ -43,6 +58,15 @@ unsafe extern "C" {
     fn quorate_table_may_hold(path: Bytes, prefix: Bytes) -> bool;
     fn quorate_drop_cached_blocks(db: *mut rocksdb_t);
     fn quorate_list_blob_files(db: *mut rocksdb_t, numbers: *mut c_void);
+    fn quorate_list_tables(db: *mut rocksdb_t, tables: *mut c_void);
+    fn quorate_compact_range(
+        db: *mut rocksdb_t,
+        family: *mut rocksdb_column_family_handle_t,
+        first: Bytes,
+        last: Bytes,
+        empties_blobs: bool,
+        failure: *mut c_void,
+    ) -> bool;
     fn quorate_rewrite_table(
         db: *mut rocksdb_t,
         family: *mut rocksdb_column_family_handle_t,
@@ -105,8 +129,9 @@ pub fn guard_files(database: &mut Options) {
 }
 
 /// Lowers the priority of the threads that compact, so that they take little of a core that others want. Those and the
-/// threads that flush call `rest` every few milliseconds, which may block them.
-pub fn pace(database: &mut Options, rest: impl Fn(Job) + Send + Sync + 'static) {
+/// threads that flush call `rest` every few milliseconds, which may block them. While it says that their work is urgent, they
+/// have the usual priority, if the system lets them.
+pub fn pace(database: &mut Options, rest: impl Fn(Job) -> bool + Send + Sync + 'static) {
     let rest: Box<Rest> = Box::new(Box::new(rest));
     // SAFETY: the options are borrowed exclusively, and C++ takes over the function.
     unsafe { quorate_pace(database.as_raw_ptr(), Box::into_raw(rest).cast()) }
@@ -132,6 +157,29 @@ pub fn blob_files(db: &DB) -> Vec<u64> {
     // SAFETY: the database is open, and `numbers` is the `String` that `quorate_append` expects.
     unsafe { quorate_list_blob_files(db.as_raw_ptr(), (&raw mut numbers).cast()) };
     numbers.split(' ').flat_map(str::parse).collect()
+}
+
+/// The tables that the database uses now.
+pub fn list_tables(db: &DB) -> Vec<Table> {
+    let mut tables = Vec::<Table>::new();
+    // SAFETY: the database is open, and `tables` is the `Vec` that `quorate_note_table` expects.
+    unsafe { quorate_list_tables(db.as_raw_ptr(), (&raw mut tables).cast()) };
+    tables
+}
+
+/// Compacts the keys from `first` to `last` down to the last level, and writes that level's tables among them anew. With
+/// `empties_blobs` it takes every value that it meets out of its blob file, unless the collection of blobs is turned off.
+pub fn compact_range(
+    db: &DB,
+    family: &ColumnFamily,
+    [first, last]: [&[u8]; 2],
+    empties_blobs: bool,
+) -> Result<(), String> {
+    let (first, last) = (Bytes::lend(first), Bytes::lend(last));
+    // SAFETY: the database, its family and the keys are all borrowed for the length of the call.
+    report(|failure| unsafe {
+        quorate_compact_range(db.as_raw_ptr(), family.inner(), first, last, empties_blobs, failure)
+    })
 }
 
 /// Compacts one table by itself into a new file in the same level. It fails if the table is being compacted
@@ -214,7 +262,7 @@ unsafe extern "C" fn quorate_read_disk(
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn quorate_rest(rest: *const Rest, is_flush: bool) {
+unsafe extern "C" fn quorate_rest(rest: *const Rest, is_flush: bool) -> bool {
     // SAFETY: the caller holds the function.
     unsafe { (*rest)(if is_flush { Job::Flush } else { Job::Compaction }) }
 }
@@ -238,6 +286,25 @@ unsafe extern "C" fn quorate_survives(watcher: *const Arc<dyn Watcher>, failure:
     // SAFETY: as in `quorate_may_skip`.
     let (watcher, failure) = unsafe { (&*watcher, failure.to_vec()) };
     watcher.survives(&String::from_utf8_lossy(&failure))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn quorate_note_table(tables: &mut Vec<Table>, facts: &TableFacts) {
+    // SAFETY: the bytes are lent for this call.
+    let [family, name, first, last] =
+        [facts.family, facts.name, facts.first, facts.last].map(|it| unsafe { it.to_vec() });
+    let [column_family_name, name] = [family, name].map(|it| String::from_utf8_lossy(&it).into_owned());
+    let file = LiveFile {
+        column_family_name,
+        name,
+        size: facts.size as usize,
+        level: facts.level,
+        start_key: Some(first),
+        end_key: Some(last),
+        num_entries: facts.entries,
+        num_deletions: facts.deletions,
+    };
+    tables.push(Table { file, oldest: facts.oldest, newest: facts.newest, has_blobs: facts.has_blobs });
 }
 
 #[unsafe(no_mangle)]

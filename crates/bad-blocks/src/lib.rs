@@ -22,10 +22,10 @@ mod manifest_copy;
 
 use std::path::Path;
 
-pub use blob_file::{BlobDamage, verify_blob_file};
+pub use blob_file::{BlobDamage, is_unfinished_blob_file, verify_blob_file};
 pub use bridge::{
-    CheckedCache, blob_files, drop_cached_blocks, guard_compactions, guard_files, guard_tables, pace,
-    rewrite_table, table_may_hold,
+    CheckedCache, blob_files, compact_range, drop_cached_blocks, guard_compactions, guard_files,
+    guard_tables, list_tables, pace, rewrite_table, table_may_hold,
 };
 pub use check::DiskCheck;
 pub use manifest_copy::{MANIFEST_COPY, read_manifest_copy};
@@ -42,6 +42,36 @@ pub struct Gap {
     pub before: Option<Vec<u8>>,
     /// The disk failed to give back the bytes of a table, which may pass. Otherwise it gave back wrong ones.
     pub is_read_error: bool,
+}
+
+/// One of a database's tables.
+#[derive(Clone, Debug)]
+pub struct Table {
+    /// Its name, its place and its size.
+    pub file: rocksdb::LiveFile,
+    /// The lowest sequence number of its entries.
+    pub oldest: u64,
+    /// The highest one.
+    pub newest: u64,
+    /// Whether any of its values are in blob files.
+    pub has_blobs: bool,
+}
+
+impl Table {
+    /// Its lowest key.
+    pub fn first(&self) -> &[u8] {
+        self.file.start_key.as_deref().unwrap_or_default()
+    }
+
+    /// Its highest key.
+    pub fn last(&self) -> &[u8] {
+        self.file.end_key.as_deref().unwrap_or_default()
+    }
+
+    /// The size of its file.
+    pub fn bytes(&self) -> u64 {
+        self.file.size as u64
+    }
 }
 
 /// What RocksDB's own threads do.

@@ -28,6 +28,8 @@ pub enum Feature {
     TransactionFormat6,
     /// A majority saves a reserve before a time that is ahead of the date is closed.
     FloorReserve,
+    /// Stores keep large values in their tables, and compress the last level with zstd.
+    PackedTables,
     /// The map holds no key and no credentials of the backup.
     SecretsInFiles,
     /// The cursor of an unfinished batch records the rest of its request.

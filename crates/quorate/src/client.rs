@@ -157,6 +157,13 @@ impl Client {
         Ok((from_json(response)?, value.unwrap_or_default()))
     }
 
+    /// The value of one of the node's metrics, if it has that one and shows it to this client. A gateway has other metrics.
+    pub fn metric(&self, name: &str) -> Option<f64> {
+        let response = self.send(Method::GET, "/metrics", "text/plain", Vec::new()).ok()?;
+        let text = String::from_utf8_lossy(response.body());
+        text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
+    }
+
     pub fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
         from_json(self.send(Method::POST, path, "application/json", serde_json::to_vec(body)?)?)
     }

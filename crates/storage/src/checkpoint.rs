@@ -80,7 +80,8 @@ struct Written {
     cut: Cut,
     /// How many cuts there have been, with this one.
     cuts: u64,
-    forgotten: Vec<Shard>,
+    /// As in [`Parts::forgotten`].
+    forgotten: Vec<(Shard, u64)>,
 }
 
 fn write(parts: &Parts, saved_metadata: &mut SavedMetadata, slack: &dyn Fn() -> f64) -> Result<Written> {
@@ -102,7 +103,6 @@ fn write(parts: &Parts, saved_metadata: &mut SavedMetadata, slack: &dyn Fn() -> 
 
     let mut shards = Vec::from_iter(frozen.iter().flat_map(|(changes, _)| &changes.shards));
     shards.sort_unstable_by_key(|(shard, _)| **shard);
-    let forgotten = Vec::from_iter(shards.iter().filter(|(_, it)| it.is_cleared).map(|(shard, _)| **shard));
     engine.write(|| {
         for captured in frozen.iter().flat_map(|(changes, _)| &changes.to_keep_aside) {
             diverged::keep_aside(&engine.folder, captured.clone().into_view(Reach::Sweep))?;
@@ -131,6 +131,8 @@ fn write(parts: &Parts, saved_metadata: &mut SavedMetadata, slack: &dyn Fn() -> 
     let tables = Tables::latest(engine);
     update_cached_rows(engine.rows.follow(tables.sequence), &shards);
     let groups = shards.iter().flat_map(|(_, changes)| changes.groups.values());
+    let cleared = shards.iter().filter(|(_, changes)| changes.is_cleared);
+    let forgotten = Vec::from_iter(cleared.map(|(shard, _)| (**shard, tables.sequence)));
     if !forgotten.is_empty() {
         parts.moments.lock().clear();
     }
@@ -156,7 +158,10 @@ fn flush(parts: &Parts, &Written { cut, cuts, ref forgotten }: &Written) -> Resu
     parts.engine.write(|| parts.engine.flush_through(cut))?;
     parts.mended.lock().retain(|_, cuts_before| *cuts_before >= cuts);
     parts.log.segments.retire_before(cut.position);
-    parts.forgotten.lock().extend(forgotten);
+    if !forgotten.is_empty() {
+        parts.forgotten.lock().extend(forgotten.iter().copied());
+        parts.sweep.alarm.ring();
+    }
     parts.maintenance.ring();
     Ok(())
 }

@@ -4,13 +4,15 @@ use std::fs::File;
 use std::path::Path;
 
 use quorate_protocol::Saved;
+use quorate_protocol::version::OLDEST;
 use rocksdb::{ColumnFamilyDescriptor, DB};
 
 use crate::damage::mark::During;
 use crate::engine::layout::{self, Family, Format};
 use crate::engine::reader::Reach;
+use crate::engine::settings::Settings;
 use crate::engine::tuning::Tuning;
-use crate::engine::{Engine, Purpose, manifest};
+use crate::engine::{Engine, Purpose, manifest, settings};
 use crate::folder::Folder;
 use crate::memory::Memory;
 use crate::parts::Parts;
@@ -48,6 +50,7 @@ fn open_folder(folder: &Folder, tuning: &Tuning, options: &Options) -> Result<Pa
 
 /// Makes an empty store.
 pub fn create(folder: &Folder, tuning: &Tuning, options: &Options) -> Result<Parts> {
+    let families = families(tuning, &settings::initial(OLDEST, 0, options.cache_bytes));
     let mut settings = tuning.state()?;
     settings.create_if_missing(true);
     settings.create_missing_column_families(true);
@@ -58,7 +61,7 @@ pub fn create(folder: &Folder, tuning: &Tuning, options: &Options) -> Result<Par
     } else {
         (folder.state(), SegmentLog::open(&folder.state())?)
     };
-    let db = DB::open_cf_descriptors(&settings, path, families(tuning, true))?;
+    let db = DB::open_cf_descriptors(&settings, path, families)?;
     let engine = Engine::new(db, folder, tuning, Purpose::Serving, None);
     let parts = Parts::load(engine, segments, vote_log::draw(), options)?;
     parts.log.begin_after(0)?;
@@ -72,9 +75,13 @@ fn reopen(folder: &Folder, tuning: &Tuning, options: &Options, lock: File, marke
     let (version, cut) = inspect(&state, tuning, Format::of(options))?;
     let segments = SegmentLog::open(&state)?;
     recover::check_beginning(&segments, cut)?;
-    let db = DB::open_cf_descriptors(&tuning.state()?, &state, families(tuning, true))?;
+    let version = version.max(marked);
+    // Compaction begins at once, so it must not have to wait for its settings.
+    let settings =
+        settings::initial(version, folder.bytes().saturating_sub(segments.bytes()), options.cache_bytes);
+    let db = DB::open_cf_descriptors(&tuning.state()?, &state, families(tuning, &settings))?;
     let parts = Parts::load(
-        Engine::new(db, folder, tuning, Purpose::Serving, Some(lock)),
+        Engine::new(db, folder, tuning, Purpose::Serving, Some(lock)).opened_at(version),
         segments,
         cut.salt,
         options,
@@ -90,7 +97,7 @@ fn reopen(folder: &Folder, tuning: &Tuning, options: &Options, lock: File, marke
     // The last frame may have been read from the kernel's cache, and never reach the disk. This checkpoint holds all
     // that was replayed, so nothing will depend on that frame.
     parts.log.begin_after(ending.position)?;
-    parts.raise_version(version.max(marked))?;
+    parts.raise_version(version)?;
     if parts.engine.is_backlogged() {
         checkpoint::take_despite_backlog(&parts)?;
     } else {
@@ -126,12 +133,8 @@ pub fn read_cut(db: &DB, format: Format) -> Result<(u32, Cut)> {
 }
 
 /// The column families, with their settings.
-pub fn families(tuning: &Tuning, compacted: bool) -> [ColumnFamilyDescriptor; Family::ALL.len()] {
-    Family::ALL.map(|family| {
-        let mut options = tuning.family(family);
-        options.set_disable_auto_compactions(!compacted);
-        ColumnFamilyDescriptor::new(family.name(), options)
-    })
+pub fn families(tuning: &Tuning, settings: &Settings) -> [ColumnFamilyDescriptor; Family::ALL.len()] {
+    Family::ALL.map(|family| ColumnFamilyDescriptor::new(family.name(), tuning.family(family, settings)))
 }
 
 /// The version comes first in every format, so it is read before anything else is taken for granted.

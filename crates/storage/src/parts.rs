@@ -1,6 +1,6 @@
 //! What the parts of an open store share.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
@@ -14,12 +14,13 @@ use crate::damage::scrubber::ScrubberState;
 use crate::engine::Engine;
 use crate::engine::layout::{Format, State};
 use crate::engine::reader::{Reach, Tables};
-use crate::engine::settings::Settings;
+use crate::engine::settings::{Settings, is_packed_at};
 use crate::group::execution::Windows;
 use crate::group::forecast::Held;
 use crate::limits::Limits;
 use crate::maintenance::Alarm;
 use crate::maintenance::indexer::Indexer;
+use crate::maintenance::sweep::SweepState;
 use crate::memory::Memory;
 use crate::memory::metadata::SavedMetadata;
 use crate::memory::usage::Usage;
@@ -66,8 +67,9 @@ pub struct Parts {
     /// How much may be logged after that before the next checkpoint is due.
     pub replayed_bytes: AtomicU64,
     pub retired: Mutex<Retired>,
-    /// Shards whose space has yet to be freed. After a crash, ordinary compaction gets to it.
-    pub forgotten: Mutex<BTreeSet<Shard>>,
+    /// Shards whose space has yet to be freed. Each comes with the sequence number of the first tables that lack it. After a
+    /// crash, ordinary compaction or the sweep gets to them.
+    pub forgotten: Mutex<BTreeMap<Shard, u64>>,
     /// The groups whose marks of damage have been taken back since the last durable checkpoint, and which a crash would
     /// bring back. Each comes with the number of cuts that there had been by then.
     pub mended: Mutex<BTreeMap<GroupId, u64>>,
@@ -84,6 +86,7 @@ pub struct Parts {
     /// Wakes the maintenance thread.
     pub maintenance: Alarm,
     pub scrubber: ScrubberState,
+    pub sweep: SweepState,
 }
 
 impl Parts {
@@ -123,15 +126,21 @@ impl Parts {
             indexer: Indexer::default(),
             maintenance: Alarm::default(),
             scrubber: ScrubberState::default(),
+            sweep: SweepState::default(),
         })
     }
 
-    /// Raises the store's version, unless it is that high already. It is durable when this returns.
+    /// Raises the store's version, unless it is that high already. It is durable when this returns, and a checkpoint must follow.
     pub fn raise_version(&self, version: u32) -> Result<()> {
         if !self.engine.folder.is_nowhere() {
             crate::version::mark(&self.engine.folder.state(), version)?;
         }
         self.version.fetch_max(version, SeqCst);
+        // Only the mark keeps out a release that would open packed tables, and then fail to read them.
+        if is_packed_at(version) {
+            self.engine.pack()?;
+            self.sweep.alarm.ring();
+        }
         Ok(())
     }
 

@@ -268,6 +268,7 @@ impl Store {
     /// this is called, that is a week.
     pub fn erase_within(&self, period: Duration) {
         *self.parts.erase_within.lock() = period;
+        self.parts.sweep.alarm.ring();
         self.parts.maintenance.ring();
     }
 

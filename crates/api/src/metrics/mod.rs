@@ -90,6 +90,9 @@ impl Page {
         );
         self.one("live_bytes", "An estimate of the data that is not deleted or overwritten.", sizes.live);
         self.one("pending_compaction_bytes", "What compaction has yet to rewrite.", sizes.pending_compaction);
+        let help =
+            "The time within which deleted data leaves this node's files, once it has left the history.";
+        self.one("erase_within_seconds", help, node.config().erase_within_s.get());
         let memory =
             [("cache", sizes.cache), ("changes", sizes.changes), ("write_buffers", sizes.write_buffers)];
         self.by("store_memory_bytes", "The store's memory.", "part", memory);

@@ -1,6 +1,9 @@
 //! `quorate erase`: deleting a whole group, and having it forget the keys of its entities.
 
+use std::time::SystemTime;
+
 use anyhow::{Context, Result, bail, ensure};
+use quorate_backup::show_time;
 use quorate_entity::pb::key::{PathElement, path_element::IdType};
 use quorate_entity::pb::mutation::Operation;
 use quorate_entity::{GROUP_KIND, NEEDS_UPGRADE, NOT_EMPTY, pb};
@@ -14,6 +17,8 @@ use crate::output::{remark, say};
 
 /// A group that is written during this many deletions of it is given up on.
 const MAX_ROUNDS: usize = 5;
+/// A deletion waits up to five minutes for a checkpoint, and snapshots for reads of the past outlast that by up to 80.
+const MARGIN_S: u64 = 90 * 60;
 
 /// Erase whole groups: delete every entity, and have each group forget their keys
 ///
@@ -115,7 +120,17 @@ pub fn run(Args { keys, common }: &Args) -> Result<()> {
     }
     remark!(
         "A read with an earlier read_time can show the entities for up to an hour. A backup has them until its retention has \
-         passed. Their bytes stay in the nodes' files until those are compacted, for which there is no time limit."
+         passed. Their bytes leave the files of running nodes {}, unless `quorate status` says that erasure is held up.",
+        when_erased(&client)
     );
     Ok(())
+}
+
+/// By when the bytes of what has been deleted so far will have gone. A gateway does not know the nodes' setting.
+fn when_erased(client: &Client) -> String {
+    let Some(within_s) = client.metric("quorate_erase_within_seconds") else {
+        return format!("within their erase_within_s, by default a week, and {} minutes", MARGIN_S / 60);
+    };
+    let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    format!("by {}", show_time((now_s + MARGIN_S).saturating_add(within_s as u64).saturating_mul(1_000_000)))
 }

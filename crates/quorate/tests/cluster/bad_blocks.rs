@@ -6,6 +6,7 @@ mod checks;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use futures_util::future::join_all;
 use quorate_api::admin::{GroupLog, NodeStatus, Verdict};
 use quorate_entity::pb;
 use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
@@ -13,7 +14,7 @@ use quorate_lab::Region::{UsCentral, UsEast, UsWest};
 use quorate_lab::{DemoOptions, Fault, Region};
 use tempfile::TempDir;
 
-use crate::client::key;
+use crate::client::{key, put_noise};
 use crate::load::Load;
 use crate::open::{STRONG, insist};
 use crate::operator::SHARDS;
@@ -23,7 +24,21 @@ use crate::rig::{BINARY, Rig, eventually, metric};
 const THREE: [Region; 3] = [UsEast, UsCentral, UsWest];
 const GROUPS: i64 = 20;
 
-/// Every idle group has this many parts of that size, which a restart has moved into every region's tables.
+/// A row of this size ends its block, in every level.
+pub const WHOLE_BLOCK: usize = 140_000;
+
+/// Puts rows of its own on both sides of a group's parts, so that a bad block among those costs no other group.
+async fn wall_in(rig: &Rig, group: i64) {
+    for wall in [("A", 1), ("Z", 1), ("Z", 2)] {
+        let mut put = put_noise(group, 1, WHOLE_BLOCK);
+        let Some(pb::mutation::Operation::Upsert(entity)) = &mut put.operation else { panic!() };
+        entity.key = Some(key(&[("Idle", group), wall]));
+        insist(async || rig.client(UsEast).commit(None, vec![put.clone()]).await).await;
+    }
+}
+
+/// Every idle group has this many parts of that size, which a restart has moved into every region's tables. If it has
+/// only one, the groups that tests aim at are walled in.
 async fn with_idle_groups(parts: i64, size: usize, adjust: impl FnOnce(&mut DemoOptions)) -> Rig {
     let rig = Rig::start_with(|options| {
         options.shards = Some(SHARDS.into());
@@ -31,6 +46,7 @@ async fn with_idle_groups(parts: i64, size: usize, adjust: impl FnOnce(&mut Demo
     })
     .await;
     preload(&rig, (1..=GROUPS).flat_map(|group| (1..=parts).map(move |part| (group, part, size)))).await;
+    join_all([1, 2, 3, GROUPS].into_iter().filter(|_| parts == 1).map(|group| wall_in(&rig, group))).await;
     restart_into_tables(&rig, &Region::ALL).await;
     rig
 }
@@ -67,19 +83,19 @@ async fn sample(rig: &Rig, group: i64) -> Vec<u8> {
     body[200..216].to_vec()
 }
 
-/// The files with that extension that have these bytes, and where they have them. While a compaction is under way
+/// The tables that have these bytes, and where they have them. While a compaction is under way
 /// there may be two.
-fn find_all(rig: &Rig, region: Region, extension: &str, bytes: &[u8]) -> Vec<(PathBuf, usize)> {
+fn find_all(rig: &Rig, region: Region, bytes: &[u8]) -> Vec<(PathBuf, usize)> {
     let files = fs::read_dir(rig.node(region).data.join("state")).unwrap().map(|file| file.unwrap().path());
     let place = |file: &Path| fs::read(file).ok()?.windows(bytes.len()).position(|part| part == bytes);
-    let files = files.filter(|file| file.extension() == Some(extension.as_ref()));
+    let files = files.filter(|file| file.extension() == Some("sst".as_ref()));
     let found = Vec::from_iter(files.filter_map(|file| place(&file).map(|at| (file, at))));
-    assert!(!found.is_empty(), "no {extension} file in {region} has the bytes");
+    assert!(!found.is_empty(), "no table in {region} has the bytes");
     found
 }
 
-fn find(rig: &Rig, region: Region, extension: &str, bytes: &[u8]) -> (PathBuf, usize) {
-    find_all(rig, region, extension, bytes).remove(0)
+fn find(rig: &Rig, region: Region, bytes: &[u8]) -> (PathBuf, usize) {
+    find_all(rig, region, bytes).remove(0)
 }
 
 /// Writes one byte at each of these places whose file is still there.
@@ -92,12 +108,16 @@ fn overwrite(places: &[(PathBuf, usize)], byte: u8) {
     }
 }
 
-pub fn flip_in_blob(rig: &Rig, region: Region, bytes: &[u8]) {
-    overwrite(&find_all(rig, region, "blob", bytes), bytes[0] ^ 1);
+/// For a store whose only overflow row is text, which cannot be found once zstd has compressed it.
+pub fn flip_in_only_row(rig: &Rig, region: Region) {
+    for (table, _) in find_all(rig, region, b"namerows") {
+        let byte = fs::read(&table).unwrap()[300];
+        overwrite(&[(table, 300)], byte ^ 1);
+    }
 }
 
 pub fn flip_in_table(rig: &Rig, region: Region, bytes: &[u8]) {
-    overwrite(&find_all(rig, region, "sst", bytes), bytes[0] ^ 1);
+    overwrite(&find_all(rig, region, bytes), bytes[0] ^ 1);
 }
 
 async fn repaired(rig: &Rig, region: Region) -> u64 {
@@ -109,8 +129,8 @@ async fn scrubbers_find_bad_bits_in_three_regions_in_different_groups_and_in_the
     let rig = with_idle_groups(1, 5000, |options| options.settings.push("scrub_every_s=2".into())).await;
     let shared = sample(&rig, GROUPS).await;
     for (group, region) in (1..).zip(THREE) {
-        flip_in_blob(&rig, region, &sample(&rig, group).await);
-        flip_in_blob(&rig, region, &shared);
+        flip_in_table(&rig, region, &sample(&rig, group).await);
+        flip_in_table(&rig, region, &shared);
     }
     let load = Load::start(&rig).await;
     for region in THREE {
@@ -141,7 +161,7 @@ async fn reads_get_past_a_sector_of_a_table_that_three_regions_cannot_read() {
     })
     .await;
     let bytes = sample(&rig, 1).await;
-    let tables = THREE.map(|region| find(&rig, region, "sst", &bytes).0);
+    let tables = THREE.map(|region| find(&rig, region, &bytes).0);
     THREE.iter().zip(&tables).for_each(|(&region, table)| fs::hard_link(table, link(region)).unwrap());
 
     let keys = |group| Vec::from_iter((1..=20).map(|part| key(&[("Idle", group), ("Part", part)])));
@@ -171,7 +191,7 @@ async fn a_group_that_is_damaged_in_every_region_is_refused_and_listed_and_no_ot
     let rig = with_idle_groups(1, 5000, |_| {}).await;
     let bytes = sample(&rig, 1).await;
     to_nodes(&rig, &Region::ALL, |node| Fault::Kill { node }).await;
-    Region::ALL.iter().for_each(|&region| flip_in_blob(&rig, region, &bytes));
+    Region::ALL.iter().for_each(|&region| flip_in_table(&rig, region, &bytes));
     rig.mend().await;
     assert_eq!(read_part(&rig, UsEast, 1).await, None);
 
@@ -225,7 +245,7 @@ async fn keep_one_copy(rig: &Rig, bytes: &[u8]) {
     for region in Region::ALL {
         rig.delete_old_log(region);
         if region != UsEast {
-            flip_in_blob(rig, region, bytes);
+            flip_in_table(rig, region, bytes);
         }
     }
 }
@@ -247,11 +267,15 @@ async fn a_lost_group_does_not_look_empty_at_a_node_that_has_recovered_without_i
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_last_copy_of_a_group_is_served_again_once_it_can_be_read_again() {
-    let rig = with_idle_groups(1, 5000, |_| {}).await;
+    let scratch = TempDir::new().unwrap();
+    let [link, place] = ["bad", "place"].map(|name| scratch.path().join(name));
+    let (text, variables) = (include_str!("bad_sector.c"), [("BAD_FILE", &*link), ("BAD_PLACE", &*place)]);
+    let rig = with_idle_groups(1, 5000, |it| preload_c(it, UsEast, scratch.path(), text, &variables)).await;
     let (bytes, entity) = (sample(&rig, 1).await, read_part(&rig, UsEast, 1).await);
     keep_one_copy(&rig, &bytes).await;
-    let places = find_all(&rig, UsEast, "blob", &bytes);
-    overwrite(&places, bytes[0] ^ 1);
+    let (table, at) = find(&rig, UsEast, &bytes);
+    fs::File::create(place).unwrap().set_len(at as u64).unwrap();
+    fs::hard_link(table, &link).unwrap();
     rig.mend().await;
     eventually("the last copy is marked", async || {
         assert_eq!(read_part(&rig, UsEast, 1).await, None);
@@ -259,7 +283,7 @@ async fn the_last_copy_of_a_group_is_served_again_once_it_can_be_read_again() {
     })
     .await;
 
-    overwrite(&places, bytes[0]);
+    fs::remove_file(link).unwrap();
     eventually("it is served", async || read_part(&rig, UsEast, 1).await == entity).await;
     eventually("the others are repaired from it", async || rig.verifies()).await;
 }
@@ -299,7 +323,7 @@ async fn an_old_disk_shows_no_current_read_what_has_been_given_up() {
     let (data, snapshot) = (&rig.node(UsEast).data, &rig.demo.dir().join("snapshot"));
     keep_one_copy(&rig, &bytes).await;
     run("cp", "-a", &[data, snapshot]);
-    flip_in_blob(&rig, UsEast, &bytes);
+    flip_in_table(&rig, UsEast, &bytes);
     rig.mend().await;
     let applied = || {
         let log: GroupLog = serde_json::from_str(&rig.command("log Idle/1 --project test --json")).unwrap();
@@ -336,6 +360,8 @@ async fn an_old_disk_shows_no_current_read_what_has_been_given_up() {
 async fn the_last_readable_copy_is_not_retired_although_no_damage_is_known() {
     let rig = with_idle_groups(1, 5000, |_| {}).await;
     let (bytes, entity) = (sample(&rig, 1).await, read_part(&rig, UsEast, 1).await);
+    // A start compacts the tables of the start before, and would find the damage in doing so.
+    restart_into_tables(&rig, &Region::ALL).await;
     let heir = rig.demo.add_node(UsEast).await.unwrap().name;
     rig.mend().await;
     keep_one_copy(&rig, &bytes).await;
@@ -389,7 +415,7 @@ async fn a_sound_copy_that_cannot_catch_up_is_saved_when_its_group_is_given_up()
         rig.await_start(region).await;
         to_nodes(&rig, &[region], |node| Fault::Kill { node }).await;
         rig.delete_old_log(region);
-        flip_in_blob(&rig, region, &bytes);
+        flip_in_table(&rig, region, &bytes);
     }
     rig.mend().await;
     can_be_given_up(&rig).await;
@@ -409,7 +435,7 @@ async fn an_export_does_not_take_the_older_copy_of_a_lost_group() {
     insist(async || rig.client(UsWest).mark(1, 1).await).await;
     eventually("it has voted", async || rig.verifies()).await;
     to_nodes(&rig, &[UsWest], |node| Fault::Kill { node }).await;
-    let (client, last) = (rig.client(UsEast), crate::client::put_noise(first, 1, 20_000));
+    let (client, last) = (rig.client(UsEast), put_noise(first, 1, 20_000));
     insist(async || client.commit(None, vec![last.clone()]).await).await;
     let read =
         async |region| rig.client(region).lookup(STRONG, vec![key(&[("Idle", first), ("Part", 1)])]).await;
@@ -425,7 +451,7 @@ async fn an_export_does_not_take_the_older_copy_of_a_lost_group() {
         // Applied entries become durable with the next vote.
         insist(async || rig.client(UsEast).mark(1, 1).await).await;
     }
-    damaged.into_iter().for_each(|region| flip_in_blob(&rig, region, &body[9000..9016]));
+    damaged.into_iter().for_each(|region| flip_in_table(&rig, region, &body[9000..9016]));
     to_nodes(&rig, &damaged, |node| Fault::Kill { node }).await;
     rig.mend().await;
     eventually("the group is lost", async || read(UsEast).await.is_err()).await;

@@ -23,7 +23,7 @@ const PAGE: usize = 4096;
 const TAG: &[u8] = b"pay 100 euros to";
 const NOISE: usize = 64;
 
-/// The entity is in its group's record, or is an overflow row in a table, or one in a blob file.
+/// The entity is in its group's record, or is a small or a large overflow row.
 fn victim(group: i64) -> pb::Entity {
     let noise = rand::random_iter::<u8>().take([NOISE, 960, 3000][group as usize % 3]);
     let body = TAG.iter().copied().chain([group as u8]).chain(noise).collect();

@@ -1,5 +1,6 @@
 // Preloaded into a node by `bad_blocks.rs`. Reads of the sector in the middle of one file fail with EIO.
 // That file is whichever has a hard link at the path in BAD_FILE, and no file while nothing is there.
+// If there is a file at BAD_PLACE, its length is the offset of the bad sector instead.
 // With KERNEL_HAS_IT, only direct reads fail, as if the kernel had cached the sector before it went bad.
 
 #define _GNU_SOURCE
@@ -14,10 +15,11 @@
 enum { SECTOR = 4096 };
 
 ssize_t pread(int descriptor, void *buffer, size_t count, off_t offset) {
-    struct stat bad, file;
+    struct stat bad, file, place;
     int is_cached = getenv("KERNEL_HAS_IT") && !(fcntl(descriptor, F_GETFL) & O_DIRECT);
     if (!is_cached && stat(getenv("BAD_FILE"), &bad) == 0 && fstat(descriptor, &file) == 0 && file.st_ino == bad.st_ino) {
-        off_t sector = bad.st_size / 2 / SECTOR * SECTOR;
+        int has_place = getenv("BAD_PLACE") && stat(getenv("BAD_PLACE"), &place) == 0;
+        off_t sector = (has_place ? place.st_size : bad.st_size / 2) / SECTOR * SECTOR;
         if (offset < sector + SECTOR && sector < offset + (off_t)count) {
             errno = EIO;
             return -1;

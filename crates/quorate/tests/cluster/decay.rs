@@ -1,4 +1,4 @@
-//! Random bad bits in the tables and blob files of three to five regions at once, under load, together with power cuts
+//! Random bad bits in the tables of three to five regions at once, under load, together with power cuts
 //! and up to two lost disks.
 //!
 //! Each round leaves every group a sound copy somewhere. So no answer may be wrong, and every group must be served again.
@@ -67,8 +67,8 @@ async fn decay(groups: usize, rounds: u64, seed: u64) {
             0 => spoil_running_nodes(&rig, lost, left, &mut random).await,
             _ => spoil_in_a_power_cut(&rig, lost, left, &mut random).await,
         };
-        // The next round needs sound disks. A bad blob that no row refers to may stay, but a bad table never does.
-        let is_left = |flip: &Flip| flip.file.extension() == Some("sst".as_ref()) && flip.is_in_place();
+        // The next round needs sound disks.
+        let is_left = |flip: &Flip| flip.is_in_place();
         let deadline = Instant::now() + PATIENCE * (2 + groups as u32 / 5000);
         while {
             rig.mend().await;
@@ -147,10 +147,10 @@ fn state(rig: &Rig, region: Region) -> PathBuf {
     rig.node(region).data.join("state")
 }
 
-/// The store's tables and blob files.
+/// The store's tables.
 fn files(state: &Path) -> Vec<PathBuf> {
     let all = fs::read_dir(state).unwrap().map(|file| file.unwrap().path());
-    all.filter(|file| file.extension().is_some_and(|it| it == "sst" || it == "blob")).collect()
+    all.filter(|file| file.extension().is_some_and(|it| it == "sst")).collect()
 }
 
 /// The groups that cannot be read whole from a copy of a stopped node's store.
@@ -169,7 +169,7 @@ fn unreadable_groups(state: &Path) -> BTreeSet<GroupId> {
     groups
 }
 
-/// Flips up to so many bits, in blob files and in the data of the tables of records and rows. Files are in the order of
+/// Flips up to so many bits, in the data of the tables of records and rows. Files are in the order of
 /// their groups, so half of the bits are at the same fraction of theirs, where they often strike one group in several regions.
 fn flip_some(state: &Path, most: usize, aim: f64, random: &mut Rng) -> Vec<Flip> {
     let mut candidates =
@@ -184,10 +184,7 @@ fn flip_some(state: &Path, most: usize, aim: f64, random: &mut Rng) -> Vec<Flip>
 }
 
 /// How much of the beginning of a file holds records or rows. A table says that among its properties, as a varint.
-fn data_bytes(file: &Path) -> Option<u64> {
-    if file.extension()? == "blob" {
-        return Some(file.metadata().ok()?.len()).filter(|&bytes| bytes > 0);
-    }
+pub fn data_bytes(file: &Path) -> Option<u64> {
     let table = fs::read(file).ok()?;
     let after = |name: &str| {
         Some(&table[table.windows(name.len()).rposition(|it| it == name.as_bytes())? + name.len()..])

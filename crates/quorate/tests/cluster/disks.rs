@@ -28,8 +28,8 @@ async fn three_damaged_stores_are_kept_until_one_is_put_back_and_all_have_recove
     for region in DAMAGED {
         let files =
             fs::read_dir(rig.node(region).data.join("state")).unwrap().map(|file| file.unwrap().path());
-        let blobs = files.filter(|file| file.extension() == Some("blob".as_ref()));
-        let largest = blobs.max_by_key(|file| file.metadata().unwrap().len()).unwrap();
+        let tables = files.filter(|file| file.extension() == Some("sst".as_ref()));
+        let largest = tables.max_by_key(|file| file.metadata().unwrap().len()).unwrap();
         let mut bytes = fs::read(&largest).unwrap();
         let at = bytes.len() * (1 + region.index()) / 4;
         bytes[at] ^= 1;

@@ -11,6 +11,7 @@ use quorate_lab::Region::{UsCentral, UsEast, UsWest};
 use quorate_protocol::{Disk, GroupId};
 use tempfile::TempDir;
 
+use crate::bad_blocks::WHOLE_BLOCK;
 use crate::build::{Op, filter, int, join, value};
 use crate::client::{Client, key, pb, put_noise};
 use crate::divergence::{TALLY, group as tallys_group, kill_and_open};
@@ -37,7 +38,7 @@ pub async fn lose_a_group(folder: &Path, server: Server) -> Server {
 async fn spoil(folder: &Path, server: Server, lost: Vec<pb::Key>) -> Server {
     let client = Client::new(&server.address);
     for mutation in
-        (1..=5).map(|part| put_noise(1, part, 20_000)).chain((1..=20).map(|id| set("Sound", id, 1)))
+        (1..=5).map(|part| put_noise(1, part, WHOLE_BLOCK)).chain((1..=20).map(|id| set("Sound", id, 1)))
     {
         insist(async || client.commit(None, vec![mutation.clone()]).await).await;
     }
@@ -57,7 +58,7 @@ async fn spoil(folder: &Path, server: Server, lost: Vec<pb::Key>) -> Server {
         };
         samples
             .iter()
-            .all(|sample| files(folder, ".blob").iter().filter_map(|it| spoil(it, sample)).count() > 0)
+            .all(|sample| files(folder, ".sst").iter().filter_map(|it| spoil(it, sample)).count() > 0)
     })
     .await;
     // A node deletes its old logs within 80 minutes. Until then it could make the group again.

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
-use crate::bad_blocks::{flip_in_blob, flip_in_table};
+use crate::bad_blocks::{flip_in_only_row, flip_in_table};
 use crate::client::{key, pb};
 use crate::membership::share;
 use crate::operator::SHARDS;
@@ -330,7 +330,7 @@ async fn choosing_a_copy_and_giving_a_group_up_keep_everything_else() {
     to_nodes(&it.rig, &Region::ALL, KILL).await;
     for region in Region::ALL {
         it.rig.delete_old_log(region);
-        flip_in_blob(&it.rig, region, &text.as_bytes()[..6]);
+        flip_in_only_row(&it.rig, region);
     }
     to_nodes(&it.rig, &Region::ALL, START).await;
     it.insist("diverged give-up User/lost --accept-data-loss").await;
@@ -390,7 +390,7 @@ async fn a_dark_region_a_bad_block_and_a_drained_nodes_retirement_keep_everythin
     to_nodes(&it.rig, &[UsCentral], |node| Fault::Restart { node }).await;
     it.insist("verify").await;
     to_nodes(&it.rig, &[UsCentral], KILL).await;
-    flip_in_blob(&it.rig, UsCentral, &text.as_bytes()[..6]);
+    flip_in_only_row(&it.rig, UsCentral);
     to_nodes(&it.rig, &[UsCentral], START).await;
     it.insist("verify").await;
     assert!(it.insist("get User/spoilt --snapshot --via us-central").await.contains(&text[..32]));

@@ -191,7 +191,9 @@ async fn the_power_fails_everywhere_while_80_mb_wait_in_one_group() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn bytes_are_flipped_in_a_log_and_in_tables() {
     let (rig, load) = under_load().await;
-    for (region, extension) in [(UsCentral, "log"), (UsWest, "sst"), (EuWest, "blob")] {
+    for (region, extension, only_rows) in
+        [(UsCentral, "log", false), (UsWest, "sst", false), (EuWest, "sst", true)]
+    {
         kill(&rig, region).await;
         if extension != "log" {
             // A restart moves what the log holds into tables.
@@ -202,24 +204,23 @@ async fn bytes_are_flipped_in_a_log_and_in_tables() {
         let files = fs::read_dir(data.join("state")).unwrap().map(|file| file.unwrap().path());
         for file in files.filter(|file| file.extension() == Some(extension.as_ref())) {
             let mut bytes = fs::read(&file).unwrap();
-            bytes.iter_mut().skip(100).step_by(20_000).for_each(|byte| *byte ^= 4);
+            let spoiled =
+                if only_rows { crate::decay::data_bytes(&file).unwrap_or(0) as usize } else { bytes.len() };
+            bytes[..spoiled].iter_mut().skip(100).step_by(20_000).for_each(|byte| *byte ^= 4);
             fs::write(file, bytes).unwrap();
         }
         to_nodes(&rig, &[region], |node| Fault::Start { node }).await;
         eventually("the damage is found", async || {
             rig.verifies();
             let repaired = || metric(rig.node(region), "quorate_damaged_groups_repaired_total ");
-            if extension == "blob" {
+            if only_rows {
                 rig.status(region).is_some() && repaired().await > 0
             } else {
                 was_found_damaged(&rig, region)
             }
         })
         .await;
-        assert!(
-            extension != "blob" || !was_found_damaged(&rig, region),
-            "bad blobs have cost the whole store"
-        );
+        assert!(!only_rows || !was_found_damaged(&rig, region), "bad rows have cost the whole store");
         rig.mend().await;
     }
     ends_whole(&rig, load).await;

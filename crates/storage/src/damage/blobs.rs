@@ -1,4 +1,4 @@
-//! Bad blocks in blob files, which hold the large values of the `rows` family.
+//! Bad blocks in blob files, which hold the large values of the `rows` family until a store has been packed.
 //!
 //! A blob hides nothing, and a read of a bad one always fails, so nothing has to be written off. The groups near
 //! the damage are read, and those that fail are marked. Their repair leaves the bad blobs as garbage.
@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use quorate_bad_blocks::{BlobDamage, Gap, blob_files};
@@ -16,7 +17,7 @@ use quorate_protocol::GroupId;
 
 use super::{groups_between, mark};
 use crate::engine::layout::{self, Family};
-use crate::engine::settings;
+use crate::engine::{Blobs, settings};
 use crate::parts::Parts;
 use crate::{Result, checkpoint};
 
@@ -73,19 +74,19 @@ impl BadBlobs {
         Ok(true)
     }
 
-    /// Turns garbage collection off. Returns the files to search: the older half, where collection works.
+    /// Turns garbage collection off. Returns the files to search, oldest first.
     pub fn pause_collection(&mut self, parts: &Parts) -> Result<Vec<u64>> {
         if self.paused.is_some() {
             return Ok(Vec::new());
         }
         parts.change_settings(&settings::collecting_blobs(false))?;
         self.paused = Some(Instant::now());
+        parts.sweep.has_bad_blob.store(true, Relaxed);
         tracing::error!(
             "a compaction has met a bad blob; the space of deleted values waits until it is repaired"
         );
         let mut files = blob_files(&parts.engine.db);
         files.sort_unstable();
-        files.truncate(files.len().div_ceil(2));
         Ok(files)
     }
 
@@ -115,10 +116,14 @@ impl BadBlobs {
         // The deletions that the repairs have made must be in the tables, and then meet the references.
         checkpoint::take_despite_backlog(parts)?;
         for range in ranges() {
-            parts.engine.compact(Family::Rows, &layout::group_span(*range.start(), *range.end()));
+            let span = layout::group_span(*range.start(), *range.end());
+            // If a bad table fails this, collection meets the blob again, and all this is repeated.
+            _ = parts.engine.compact(Family::Rows, &span.start, &span.end, Blobs::AsUsual);
         }
         parts.change_settings(&settings::collecting_blobs(true))?;
         self.paused = None;
+        parts.sweep.has_bad_blob.store(false, Relaxed);
+        parts.sweep.alarm.ring();
         Ok(())
     }
 }

@@ -310,6 +310,6 @@ fn live_files(parts: &Parts) -> Result<Vec<File>> {
 }
 
 /// The wall clock, in milliseconds.
-fn now() -> u64 {
+pub fn now() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
 }

@@ -23,6 +23,7 @@
 //! | `meta`    | `node/catalog`             | `Catalog`: the declared indexes                        |
 //! | `meta`    | `node/project indexes`     | `ProjectIndexes`: those of single projects             |
 //! | `meta`    | `node/sweep`               | which of those are built                               |
+//! | `meta`    | `node/swept`               | `Swept`: how far the sweep of the tables has come      |
 //! | `meta`    | `node/scrubbed`            | the time up to which the scrubber has done its work    |
 //! | `meta`    | `node/local/`, name        | whatever the node keeps under that name                |
 
@@ -47,6 +48,7 @@ pub const CATALOG: &[u8] = b"node/catalog";
 pub const PROJECT_INDEXES: &[u8] = b"node/project indexes";
 pub const SWEEP: &[u8] = b"node/sweep";
 pub const SCRUBBED: &[u8] = b"node/scrubbed";
+pub const SWEPT: &[u8] = b"node/swept";
 pub const REPLICA: &[u8] = b"replica/";
 pub const FLOORS: &[u8] = b"times/";
 /// It sorts after [`REPLICA`] too.

@@ -10,13 +10,13 @@ pub mod tuning;
 
 use std::fs::File;
 use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 
 use layout::Family;
 use pace::Pacer;
 use parking_lot::Mutex;
-use quorate_bad_blocks::DiskCheck;
+use quorate_bad_blocks::{DiskCheck, compact_range};
 use quorate_protocol::{GroupId, Shard};
 use rocksdb::{ColumnFamily, DB, FlushOptions, ReadOptions, ReadTier, WriteBatch};
 use row_cache::RowCache;
@@ -29,17 +29,20 @@ use crate::folder::Folder;
 use crate::vote_log::Cut;
 use crate::{Error, Result};
 
+/// RocksDB has seven levels, and fills them from the last one upwards.
+pub const LAST_LEVEL: i32 = 6;
+
 /// Bytes, for metrics.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Sizes {
     /// An estimate of the rows that have not been overwritten or deleted, as compressed.
     pub live: u64,
-    /// The part of that which is group records. It falls whenever compaction drops their old versions.
-    pub records: u64,
     /// All tables and blob files.
     pub tables: u64,
     /// The part of the blob files that is known to have been overwritten or deleted.
     pub garbage: u64,
+    /// How much more the upper levels of rows hold than they would if compaction had nothing to do. Level 0 counts whole.
+    pub unmerged: u64,
     /// All segments of the vote log.
     pub log: u64,
     /// The cached blocks and group records.
@@ -61,6 +64,15 @@ pub(crate) enum Purpose {
     Salvage,
 }
 
+/// What a compaction does with the values that are in blob files.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Blobs {
+    /// It moves as many as any other compaction would.
+    AsUsual,
+    /// It moves all that it meets.
+    Emptied,
+}
+
 /// The open database.
 pub(crate) struct Engine {
     pub db: DB,
@@ -70,6 +82,8 @@ pub(crate) struct Engine {
     pub pacer: Arc<Pacer>,
     pub rows: RowCache,
     purpose: Purpose,
+    /// Whether RocksDB has been given [`settings::packing`].
+    is_packed: AtomicBool,
     wanted_settings: Mutex<Option<Settings>>,
     /// How many changes of settings no flush has followed yet. Each keeps RocksDB from deleting files.
     unproved_changes: AtomicUsize,
@@ -90,11 +104,31 @@ impl Engine {
             pacer: tuning.pacer.clone(),
             rows: RowCache::new(tuning.row_bytes),
             purpose,
+            is_packed: AtomicBool::default(),
             wanted_settings: Mutex::default(),
             unproved_changes: AtomicUsize::default(),
             fatal: OnceLock::new(),
             _lock: lock,
         }
+    }
+
+    /// Notes that the database was opened with the [initial settings](settings::initial) for this version.
+    pub fn opened_at(self, version: u32) -> Engine {
+        Engine { is_packed: settings::is_packed_at(version).into(), ..self }
+    }
+
+    /// Whether new tables are packed.
+    pub fn is_packed(&self) -> bool {
+        self.is_packed.load(SeqCst)
+    }
+
+    /// Packs all new tables from now on. The folder must have been marked with a version that allows it, and a checkpoint must follow.
+    pub fn pack(&self) -> Result<()> {
+        if !self.is_packed() {
+            self.change_settings(&settings::packing())?;
+            self.is_packed.store(true, SeqCst);
+        }
+        Ok(())
     }
 
     pub fn family(&self, family: Family) -> &ColumnFamily {
@@ -221,18 +255,22 @@ impl Engine {
     }
 
     /// Frees the space of a run of forgotten shards, in a cluster of `shards`. It may take minutes.
-    pub fn reclaim(&self, first: Shard, last: Shard, shards: u16) {
+    pub fn reclaim(&self, first: Shard, last: Shard, shards: u16) -> Result<()> {
         let span = layout::group_span(first.bounds(shards).0, last.bounds(shards).1);
-        Family::KEYED_BY_GROUP.into_iter().for_each(|family| self.compact(family, &span));
+        let compact = |family| self.compact(family, &span.start, &span.end, Blobs::AsUsual);
+        Family::KEYED_BY_GROUP.into_iter().try_for_each(compact)
     }
 
-    /// Compacts a span of keys down to the last level, which drops all that has been deleted. It may take minutes.
-    pub fn compact(&self, family: Family, span: &Range<Vec<u8>>) {
-        let mut options = rocksdb::CompactOptions::default();
-        options.set_exclusive_manual_compaction(false);
-        // The tombstones may have reached the last level already, while a snapshot still needed what they cover.
-        options.set_bottommost_level_compaction(rocksdb::BottommostLevelCompaction::ForceOptimized);
-        self.db.compact_range_cf_opt(self.family(family), Some(&span.start), Some(&span.end), &options);
+    /// Compacts the keys from `first` to `last` down to the last level, which drops all that has been deleted and that no
+    /// snapshot shows. It may take minutes. If it fails on a bad block, the scrubber has been told.
+    pub fn compact(&self, family: Family, first: &[u8], last: &[u8], blobs: Blobs) -> Result<()> {
+        compact_range(&self.db, self.family(family), [first, last], blobs == Blobs::Emptied)
+            .map_err(Error::Io)
+    }
+
+    /// The sequence number of the oldest snapshot. There always is one, of the last checkpoint.
+    pub fn oldest_snapshot(&self) -> u64 {
+        self.property(Family::Meta, "rocksdb.oldest-snapshot-sequence")
     }
 
     /// How many tables a family has in level 0.
@@ -263,6 +301,13 @@ impl Engine {
         self.db.property_int_value("rocksdb.obsolete-sst-files-size").is_ok_and(|bytes| bytes > Some(0))
     }
 
+    /// The part of the blob files that is not known to be garbage.
+    pub fn live_blob_bytes(&self) -> u64 {
+        let [all, garbage] = ["size", "garbage-size"]
+            .map(|it| self.property(Family::Rows, &format!("rocksdb.live-blob-file-{it}")));
+        all.saturating_sub(garbage)
+    }
+
     /// RocksDB's own part of the sizes.
     pub fn sizes(&self) -> Sizes {
         let of = |family, name: &str| self.property(family, name);
@@ -271,10 +316,13 @@ impl Engine {
         let garbage = of(Family::Rows, "rocksdb.live-blob-file-garbage-size");
         // This estimate leaves out the garbage in blob files already.
         let live = |family| of(family, "rocksdb.estimate-live-data-size");
-        let records = live(Family::Records);
+        let rows = live(Family::Rows);
+        // The rest of the estimate is about the size of the last level.
+        let last_level = rows.saturating_sub(blobs.saturating_sub(garbage));
+        let merged = last_level + last_level / (settings::LEVEL_RATIO - 1);
         Sizes {
-            live: records + live(Family::Rows),
-            records,
+            live: live(Family::Records) + rows,
+            unmerged: of(Family::Rows, "rocksdb.live-sst-files-size").saturating_sub(merged),
             tables: all("rocksdb.live-sst-files-size") + blobs,
             garbage,
             write_buffers: all("rocksdb.size-all-mem-tables"),

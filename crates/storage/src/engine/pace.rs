@@ -28,6 +28,8 @@ struct Allowance {
     stretch: f64,
     /// When the work so far will have been paid for.
     paid_at: Option<Instant>,
+    /// The job is more than late.
+    is_urgent: bool,
 }
 
 impl Allowance {
@@ -40,10 +42,17 @@ impl Allowance {
 }
 
 impl Pacer {
-    /// Says how far a job is from being late. With 1 it has the usual allowance, and with 0 it never rests.
+    /// Says how far a job is from being late. With 1 it has the usual allowance, and with 0 it never rests. Below that
+    /// it is urgent.
     pub fn set_slack(&self, job: Job, slack: f64) {
         let usual = (crate::limits::cores() as f64 * SHARE_OF_CORES).max(LEAST_CORES);
-        self.0[job as usize].lock().stretch = slack.clamp(0.0, 1.0) / usual;
+        let mut allowance = self.0[job as usize].lock();
+        (allowance.stretch, allowance.is_urgent) = (slack.clamp(0.0, 1.0) / usual, slack < 0.0);
+    }
+
+    /// Whether a job is so far behind that it must not give way to clients, and that bulk work should wait for it.
+    pub fn is_urgent(&self, job: Job) -> bool {
+        self.0[job as usize].lock().is_urgent
     }
 
     /// Pays for what this thread has done since its last rest. It must hold no lock that clients wait for.
@@ -64,7 +73,7 @@ mod tests {
 
     /// The cores that so many threads use together.
     fn cores_used(threads: usize, stretch: f64) -> f64 {
-        let (began, mut allowance) = (Instant::now(), Allowance { stretch, paid_at: None });
+        let (began, mut allowance) = (Instant::now(), Allowance { stretch, ..Allowance::default() });
         let mut wakes_at = vec![began; threads];
         for _ in 0..3000 {
             let first = wakes_at.iter_mut().min().unwrap();

@@ -12,7 +12,7 @@ use crate::Result;
 use crate::damage::Findings;
 use crate::engine::layout::{Family, GROUP_LEN};
 use crate::engine::pace::Pacer;
-use crate::engine::settings::LEVEL_0_TABLES;
+use crate::engine::settings::{LEVEL_RATIO, Settings};
 use crate::limits::{MIB, Options, cores};
 use crate::memory::budget::Shares;
 
@@ -62,12 +62,16 @@ impl Tuning {
             .get_options_from_string("max_manifest_space_amp_pct=0;avoid_flush_during_shutdown=true")?;
         quorate_bad_blocks::guard_compactions(&mut options, self.findings.clone());
         let pacer = self.pacer.clone();
-        quorate_bad_blocks::pace(&mut options, move |job| pacer.rest(job));
+        quorate_bad_blocks::pace(&mut options, move |job| {
+            pacer.rest(job);
+            pacer.is_urgent(job)
+        });
         quorate_bad_blocks::guard_files(&mut options);
         Ok(options)
     }
 
-    pub fn family(&self, family: Family) -> rocksdb::Options {
+    /// The options of a family, with those of `settings` that are for it.
+    pub fn family(&self, family: Family, settings: &Settings) -> rocksdb::Options {
         // A table's index counts towards its size, since long keys can make it far larger than the rest. And each new
         // table is read back before anything relies on it, so a wrong one never takes the place of its inputs. A key that
         // changes in a memtable fails the flush, and the restart that follows makes the row again from the log.
@@ -91,13 +95,11 @@ impl Tuning {
             Family::Meta => options.set_write_buffer_size(self.buffer / 2),
             Family::Groups => {
                 options.set_write_buffer_size(self.buffer / 2);
-                options.set_level_zero_file_num_compaction_trigger(LEVEL_0_TABLES as i32 / 2);
                 // Ids are random and values tiny, so there is little to gain, and scans would pay.
                 options.set_compression_type(DBCompressionType::None);
                 filter(&mut options, &mut table);
             }
             Family::Records => {
-                options.set_level_zero_file_num_compaction_trigger(LEVEL_0_TABLES as i32 / 2);
                 options.set_write_buffer_size(self.buffer);
                 // The filter can then tell which groups a table with a bad block has.
                 options.set_prefix_extractor(SliceTransform::create_fixed_prefix(GROUP_LEN));
@@ -108,26 +110,28 @@ impl Tuning {
                 // Rows repeat each other's names, so this takes a fifth less space than 4 KB.
                 table.set_block_size(16 << 10);
                 options.set_prefix_extractor(SliceTransform::create_fixed_prefix(GROUP_LEN));
+                options.set_max_bytes_for_level_multiplier(LEVEL_RATIO as f64);
                 options.add_compact_on_deletion_collector_factory(4096, 3072, 0.5);
                 filter(&mut options, &mut table);
                 self.keep_large_values_apart(&mut options);
             }
         }
+        let own =
+            settings.iter().filter(|it| it.0 == family).map(|(_, name, value)| format!("{name}={value};"));
+        options =
+            options.get_options_from_string(String::from_iter(own)).expect("RocksDB has these settings");
         options.set_block_based_table_factory(&table);
         self.checked.serve(&mut options);
         quorate_bad_blocks::guard_tables(&mut options, self.findings.clone());
         options
     }
 
-    /// Compaction then moves only references to message bodies.
+    /// This is the layout of the stores that are not [packed](super::settings::packing) yet.
     fn keep_large_values_apart(&self, options: &mut rocksdb::Options) {
         options.set_enable_blob_files(true);
         options.set_min_blob_size(1024);
         options.set_blob_file_size(self.buffer as u64);
         options.set_blob_compression_type(DBCompressionType::Lz4);
-        // See `settings::changing`.
-        options.set_level_zero_file_num_compaction_trigger(2);
-        options.set_max_bytes_for_level_base(self.buffer as u64 / 2);
         options.set_enable_blob_gc(true);
         options.set_blob_gc_force_threshold(0.3);
     }
@@ -188,8 +192,8 @@ mod tests {
     #[test]
     fn a_key_that_changes_in_a_memtable_fails_the_flush_and_damages_no_file() {
         let dir = tempfile::tempdir().unwrap();
-        let mut options =
-            Tuning::new(&Options { shards: 1, partitions: 1, cache_bytes: 16 << 20 }).family(Family::Rows);
+        let mut options = Tuning::new(&Options { shards: 1, partitions: 1, cache_bytes: 16 << 20 })
+            .family(Family::Rows, &Vec::new());
         options.create_if_missing(true);
         let db = rocksdb::DB::open(&options, dir.path()).unwrap();
         db.put([7; 24], b"row").unwrap();

@@ -190,7 +190,6 @@ fn decide<'a>(parts: &'a Parts, advance: &'a Advance, effort: Effort, reach: Rea
         && let Some(foreseen) = forecast::take(forecasts, &view, &catalog)?
     {
         let rows = Reading::new(&view, foreseen.fetched);
-        parts.usage.add_replaced(rows.seen_bytes());
         let Ok(packed) = add_step(&rows, advance, foreseen.packed, Effort::Quick)? else {
             unreachable!("a quick apply has no excess")
         };
@@ -248,7 +247,6 @@ fn execute<'a>(
             false => Execution::of(offered, (&rows, before), catalog, effort, &mut window)?,
         };
         let count = execution.count();
-        lock.parts.usage.add_replaced(rows.seen_bytes());
         match add_step(&rows, advance, Packed::of(execution, &rows, view.record())?, effort)? {
             Ok(packed) => return Ok(Attempt::Decided(Decided::new(lock, advance, before, packed, window))),
             Err(excess) if count == 1 => return Ok(Attempt::Deferred(lock, excess)),

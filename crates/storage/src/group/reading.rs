@@ -18,8 +18,6 @@ const MAX_ROWS: usize = 2048;
 pub struct Fetched {
     rows: Vec<Row>,
     pub bytes: usize,
-    /// The size of all values that have been fetched, kept or not. An execution fetches little but what it replaces.
-    pub seen_bytes: usize,
 }
 
 impl Fetched {
@@ -32,7 +30,6 @@ impl Fetched {
 
     /// Adds what the next entries have fetched.
     pub fn append(&mut self, later: Fetched) {
-        self.seen_bytes += later.seen_bytes;
         later.rows.into_iter().for_each(|row| self.keep(row));
     }
 }
@@ -54,11 +51,6 @@ impl<'a> Reading<'a> {
         self.view.check_record()
     }
 
-    /// As [`Fetched::seen_bytes`].
-    pub fn seen_bytes(&self) -> usize {
-        self.fetched.borrow().seen_bytes
-    }
-
     pub fn into_fetched(self) -> Fetched {
         self.fetched.into_inner()
     }
@@ -77,9 +69,7 @@ impl Rows for Reading<'_> {
             }
             let row = fetch()?;
             let value = self.view.open(&row)?;
-            let mut fetched = self.fetched.borrow_mut();
-            fetched.seen_bytes += value.as_ref().map_or(0, Bytes::len);
-            fetched.keep(row);
+            self.fetched.borrow_mut().keep(row);
             Ok(value)
         })
     }

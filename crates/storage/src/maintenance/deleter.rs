@@ -1,7 +1,7 @@
 //! Gives the space of deleted files back a little at a time.
 //!
 //! A file system may discard a file's blocks the moment that it is gone, and every vote's sync then waits
-//! behind that. So we hold RocksDB's newer files open, and shrink each once RocksDB has deleted it.
+//! behind that. So we hold RocksDB's files open, and shrink each once RocksDB has deleted it.
 //! journal/storage/a-stall-every-five-seconds.md
 
 use std::collections::{BTreeMap, VecDeque};
@@ -12,8 +12,8 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 const PIECE_BYTES: u64 = 2 << 20;
-/// Older files are deleted seldom, and at once.
-const MAX_WATCHED: usize = 256;
+/// This is more than the tables of a full disk. If a store has more all the same, its oldest are deleted at once.
+const MAX_WATCHED: usize = 16_384;
 
 /// RocksDB numbers its files in the order of their creation, and the newest are deleted soonest.
 fn number_of(path: &Path) -> Option<u64> {
@@ -74,13 +74,6 @@ impl PacedDeleter {
         if std::mem::replace(&mut self.listed, changed) == changed {
             return Ok(());
         }
-        // A file that has a name anywhere is not ours to touch: it may be in a backup.
-        for (_, file) in
-            self.watched.extract_if(.., |_, file| file.metadata().is_ok_and(|it| it.nlink() == 0))
-        {
-            let length = file.metadata()?.len();
-            self.deleted.push_back((file, length));
-        }
         let numbered = |path: PathBuf| Some((number_of(&path)?, path));
         let files: BTreeMap<u64, PathBuf> =
             fs::read_dir(&self.folder)?.flatten().filter_map(|file| numbered(file.path())).collect();
@@ -88,6 +81,11 @@ impl PacedDeleter {
         for (number, path) in files.into_iter().rev().take(most_watched()) {
             let file = before.remove(&number).or_else(|| open_counted(path));
             self.watched.extend(file.map(|file| (number, file)));
+        }
+        // A file that has a name anywhere is not ours to touch: it may be in a backup.
+        for file in before.into_values() {
+            let about = file.metadata()?;
+            self.deleted.extend((about.nlink() == 0).then_some((file, about.len())));
         }
         Ok(())
     }

@@ -1,11 +1,12 @@
-//! The store's three threads. One takes checkpoints, and one is the [scrubber]. The last does everything else that
-//! nothing waits for, so a failure there is a warning and a retry. All sleep while the store is idle.
+//! The store's four threads. One takes checkpoints, one is the [scrubber], and one is the [sweep]. The last does everything
+//! else that nothing waits for, so a failure there is a warning and a retry. All sleep while the store is idle.
 
 pub mod deleter;
 pub mod indexer;
 mod segments;
 pub mod space;
 mod spared;
+pub mod sweep;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -21,7 +22,7 @@ use crate::engine::settings;
 use crate::memory::budget::CacheBudget;
 use crate::parts::Parts;
 use crate::transfer::install;
-use crate::{Result, checkpoint};
+use crate::{Result, Sizes, checkpoint};
 use deleter::PacedDeleter;
 pub use segments::KEPT_IF_NEEDED_FOR;
 use space::Space;
@@ -34,9 +35,10 @@ const IDLE_ROUND: Duration = Duration::from_secs(10);
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(300);
 /// Sizing looks at every table, so for each this many bytes of them it skips one more round.
 const BYTES_PER_ROUND: u64 = 32 << 30;
-/// However small a shard is, freeing it rewrites all that is recent, and votes' syncs wait behind that. So shards
-/// that leave one after another are freed together. journal/membership/moving-shards.md
-const RECLAIM_EVERY: Duration = Duration::from_secs(60);
+/// Levels are compacted a table at a time, so they exceed their sizes by a little even if compaction keeps up.
+const MAX_UNEVEN_BYTES: u64 = 1 << 30;
+/// Compaction is never urgent while less than this waits for it.
+const MIN_URGENT_BYTES: u64 = 256 << 20;
 
 /// Wakes one of the threads.
 #[derive(Default)]
@@ -63,6 +65,10 @@ impl Alarm {
         self.signal.notify_one();
     }
 
+    fn is_closing(&self) -> bool {
+        self.state.lock().is_closing
+    }
+
     /// Waits for a ring or the deadline. Returns false if the thread is to end.
     pub fn wait_until(&self, deadline: Instant) -> bool {
         let mut state = self.state.lock();
@@ -79,6 +85,7 @@ pub struct Background {
     checkpoints: Option<JoinHandle<()>>,
     maintenance: Option<JoinHandle<()>>,
     scrubber: Option<JoinHandle<()>>,
+    sweep: Option<JoinHandle<()>>,
 }
 
 impl Background {
@@ -97,7 +104,6 @@ impl Background {
             first_position: parts.log.synced(),
             first_log_bytes: parts.log.segments.bytes(),
             last_position: parts.log.synced(),
-            reclaiming: None,
         };
         let mut background = Background {
             parts: parts.clone(),
@@ -105,12 +111,15 @@ impl Background {
             checkpoints: None,
             maintenance: None,
             scrubber: None,
+            sweep: None,
         };
         let (parts, named) = (parts.clone(), |name: &str| thread::Builder::new().name(name.into()));
         background.checkpoints = Some(named("store-checkpoint").spawn(move || take_checkpoints(&parts))?);
         background.maintenance = Some(named("store-tidy").spawn(move || maintenance.run())?);
         let parts = background.parts.clone();
         background.scrubber = Some(named("store-scrub").spawn(move || scrubber::run(&parts))?);
+        let parts = background.parts.clone();
+        background.sweep = Some(named("store-sweep").spawn(move || sweep::run(&parts))?);
         Ok(background)
     }
 }
@@ -121,6 +130,7 @@ impl Drop for Background {
         let _ = self.parts.sync();
         self.parts.usage.alarm.close();
         self.parts.maintenance.close();
+        self.parts.sweep.alarm.close();
         self.parts.engine.findings.alarm.close();
         // A checkpoint may be waiting for compactions that only the scrubber could have unblocked.
         if self.parts.engine.is_backlogged() {
@@ -129,11 +139,11 @@ impl Drop for Background {
         for thread in [self.checkpoints.take(), self.maintenance.take()].into_iter().flatten() {
             let _ = thread.join();
         }
-        // The scrubber may be compacting, which is cut short once no checkpoint can be.
+        // The scrubber and the sweep may be compacting, which is cut short once no checkpoint can be.
         let checkpointing = self.parts.checkpointing.lock();
         self.parts.engine.db.cancel_all_background_work(false);
         drop(checkpointing);
-        let _ = self.scrubber.take().map(JoinHandle::join);
+        let _ = [self.scrubber.take(), self.sweep.take()].map(|thread| thread.map(JoinHandle::join));
         let _ = self.parts.sync();
     }
 }
@@ -173,8 +183,6 @@ struct Maintenance {
     last_position: u64,
     /// What the log took when the store was opened.
     first_log_bytes: u64,
-    /// The thread that last freed the space of forgotten shards, and when it began.
-    reclaiming: Option<(JoinHandle<()>, Instant)>,
 }
 
 /// One of the maintenance thread's jobs.
@@ -232,27 +240,20 @@ impl Maintenance {
                 break;
             }
         }
-        if let Some((thread, _)) = self.reclaiming.take() {
-            // Freeing a shard can take minutes, so it is cut short, once no checkpoint can be.
-            let _checkpointing = self.parts.checkpointing.lock();
-            self.parts.engine.db.cancel_all_background_work(false);
-            let _ = thread.join();
-        }
     }
 
     /// Keeps what is sized in proportion to the data in proportion, and expires what nobody uses any more.
     fn tidy(&mut self) -> Result<Rest> {
         let parts = self.parts.clone();
         if self.rounds.is_multiple_of(1 + self.space.sizes.tables / BYTES_PER_ROUND) {
-            self.space.note(parts.engine.sizes());
-            self.space.replaced_by_a_checkpoint = parts.usage.replaced_by_a_checkpoint();
+            self.space.sizes = parts.engine.sizes();
             parts.replayed_bytes.store(self.space.replayed_bytes().min(parts.limits.replayed_bytes), SeqCst);
-            let wanted = settings::changing(&self.space, self.cache_bytes);
+            let wanted = settings::changing(&self.space.sizes, self.cache_bytes);
             if self.settings != wanted {
                 parts.engine.want_settings(wanted.clone());
                 self.settings = wanted;
                 // Settings take effect with a checkpoint, and an idle store would take none.
-                if settings::is_mostly_garbage(&self.space, self.cache_bytes) {
+                if self.space.sizes.garbage > self.space.sizes.live {
                     parts.usage.request_checkpoint();
                 }
             }
@@ -263,12 +264,13 @@ impl Maintenance {
 
         let position = parts.log.synced();
         let is_written = std::mem::replace(&mut self.last_position, position) != position;
-        parts.engine.pacer.set_slack(Job::Compaction, if is_written { self.slack() } else { 0.0 });
+        let most_slack = if is_written && !parts.sweep.is_late.load(SeqCst) { 1.0 } else { 0.0 };
+        parts.engine.pacer.set_slack(Job::Compaction, self.slack().min(most_slack));
         let is_transferring = parts.exports.age() | install::age(&parts)?;
         parts.bases.lock().expire(Instant::now());
         parts.moments.lock().expire(Instant::now(), parts.log.segments.start(), self.log_bytes());
         let is_pinned = parts.retired.lock().sweep(&parts);
-        let is_busy = self.reclaim()? || is_written || is_transferring || is_pinned || is_trimming;
+        let is_busy = is_written || is_transferring || is_pinned || is_trimming;
         let is_compacting = parts.engine.is_compacting();
         if !is_compacting && parts.engine.has_leftovers() {
             parts.usage.request_checkpoint();
@@ -276,34 +278,18 @@ impl Maintenance {
         Ok(if is_busy || is_compacting { Rest::exactly(ROUND) } else { Rest::until_woken(ROUND) })
     }
 
-    /// How far compaction is from being late, which it is when a level 0 has twice as many tables as it should.
+    /// How far compaction is from being late, which it is when a level 0 has twice as many tables as it should, or when twice
+    /// as many bytes wait for it as usually do.
     fn slack(&self) -> f64 {
-        let fullness = Family::KEYED_BY_GROUP.map(|family| {
-            let awaited = settings::awaited_tables(family, &self.space, self.cache_bytes);
+        let (Sizes { live, unmerged, .. }, cache_bytes) = (self.space.sizes, self.cache_bytes);
+        let by_tables = Family::KEYED_BY_GROUP.map(|family| {
+            let awaited = settings::awaited_tables(family, live, cache_bytes);
             self.parts.engine.newest_tables(family) as f64 / awaited as f64
         });
-        if self.space.is_churning() { 0.0 } else { 2.0 - fullness.into_iter().fold(0.0, f64::max) }
-    }
-
-    /// Has the space of forgotten shards freed, by a thread that ends when it is done. Returns whether any wait.
-    fn reclaim(&mut self) -> Result<bool> {
-        if self.parts.forgotten.lock().is_empty() {
-            return Ok(false);
-        }
-        let is_over = |(thread, began): &(JoinHandle<()>, Instant)| {
-            thread.is_finished() && began.elapsed() > RECLAIM_EVERY
-        };
-        if self.reclaiming.as_ref().is_none_or(is_over) {
-            let (engine, count) = (self.parts.engine.clone(), self.parts.format.shards);
-            let shards = Vec::from_iter(std::mem::take(&mut *self.parts.forgotten.lock()));
-            let thread = thread::Builder::new().name("store-reclaim".into()).spawn(move || {
-                for neighbours in shards.chunk_by(|a, b| a.0 + 1 == b.0) {
-                    engine.reclaim(neighbours[0], neighbours[neighbours.len() - 1], count);
-                }
-            })?;
-            self.reclaiming = Some((thread, Instant::now()));
-        }
-        Ok(true)
+        let usual =
+            settings::upper_bytes(Family::Rows, live, cache_bytes) + (live / 64).min(MAX_UNEVEN_BYTES);
+        let slack = 2.0 - by_tables.into_iter().fold(unmerged as f64 / usual as f64, f64::max);
+        if unmerged > MIN_URGENT_BYTES { slack } else { slack.max(0.0) }
     }
 
     fn free_deleted(&mut self) -> Result<Rest> {
@@ -311,7 +297,7 @@ impl Maintenance {
             return Ok(Rest::exactly(IDLE_ROUND));
         }
         let has_freed = self.deleter.lock().free_a_piece(self.space.deleted_bytes())?;
-        Ok(if has_freed || (self.space.is_churning() && self.parts.engine.is_compacting()) {
+        Ok(if has_freed {
             Rest::exactly(ROUND / 40)
         } else if self.parts.engine.is_compacting() {
             Rest::exactly(ROUND / 2)

@@ -35,8 +35,6 @@ pub struct Usage {
     frozen_bytes: AtomicU64,
     /// The size of the changed rows that only views keep alive.
     pinned_bytes: AtomicU64,
-    /// About how much of the tables the changes replace or delete, and what those of a checkpoint lately have.
-    replaced_bytes: [AtomicU64; 2],
     is_due: AtomicBool,
     /// Wakes the thread that takes checkpoints.
     pub alarm: Alarm,
@@ -52,7 +50,6 @@ impl Usage {
             work_micros: Default::default(),
             frozen_bytes: AtomicU64::default(),
             pinned_bytes: AtomicU64::default(),
-            replaced_bytes: Default::default(),
             is_due: AtomicBool::default(),
             alarm: Alarm::default(),
             waiting: Mutex::default(),
@@ -69,16 +66,6 @@ impl Usage {
         if self.has_reached(100, &[Class::Ordinary, Class::Heavy]) {
             self.request_checkpoint();
         }
-    }
-
-    /// Counts rows of the tables that a change replaces or deletes.
-    pub fn add_replaced(&self, bytes: usize) {
-        self.replaced_bytes[0].fetch_add(bytes as u64, SeqCst);
-    }
-
-    /// About how much garbage each checkpoint leaves for compaction to find. It rises at once, and falls slowly.
-    pub fn replaced_by_a_checkpoint(&self) -> u64 {
-        self.replaced_bytes.iter().fold(0, |most, bytes| most.max(bytes.load(SeqCst)))
     }
 
     fn has_reached(&self, percent: u64, classes: &[Class]) -> bool {
@@ -133,8 +120,6 @@ impl Usage {
         let bytes = self.bytes.iter().map(|bytes| bytes.swap(0, SeqCst)).sum();
         self.frozen_bytes.store(bytes, SeqCst);
         self.work_micros.iter().for_each(|work| work.store(0, SeqCst));
-        let [now, lately] = &self.replaced_bytes;
-        lately.store(now.swap(0, SeqCst).max(lately.load(SeqCst) / 4 * 3), SeqCst);
         self.is_due.store(false, SeqCst);
         self.wake_waiting();
         bytes

@@ -11,6 +11,7 @@ use quorate_protocol::GroupId;
 use rocksdb::DB;
 
 use super::{IDENTITY, RESTORED, RUN};
+use crate::engine::settings::compacting;
 use crate::engine::tuning::Tuning;
 use crate::engine::{Engine, Purpose, layout, manifest};
 use crate::folder::{Folder, VERDICT};
@@ -74,7 +75,7 @@ impl Source {
 
         // With this setting, a file that is missing fails the reads that need it.
         let settings = tuning.state()?.get_options_from_string("paranoid_checks=false")?;
-        let db = DB::open_cf_descriptors(&settings, &state, open::families(tuning, false));
+        let db = DB::open_cf_descriptors(&settings, &state, open::families(tuning, &compacting(false)));
         let db = db.map_err(|error| copy.diagnose(error.into()))?;
         let (version, cut) =
             open::read_cut(&db, layout::Format::of(options)).map_err(|error| copy.diagnose(error))?;

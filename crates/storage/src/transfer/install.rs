@@ -12,11 +12,13 @@ use quorate_protocol::{GroupId, Page};
 use super::page::Content;
 use crate::damage::mark::{self, During};
 use crate::engine::layout::State;
+use crate::engine::pace::Job;
 use crate::engine::reader::Reach;
 use crate::group::lock::GroupLock;
 use crate::group::record::{ALL_KEYS, GroupRecord};
 use crate::group::write::GroupWrite;
 use crate::group::{load, seal};
+use crate::limits::MIB;
 use crate::memory::metadata::Staging;
 use crate::memory::usage::Class;
 use crate::parts::Parts;
@@ -29,6 +31,10 @@ const MAX_IDLE_ROUNDS: u32 = 1800;
 const MAX_ROWS_REPLACED: usize = 10_000;
 /// So is one with this many more bytes than the new state, since a quick job that read them all could pass for a disk that hangs.
 const MAX_BYTES_REPLACED: usize = 8 << 20;
+/// A refill can write much faster than compaction packs, and the store would then grow far beyond its size. So installs slow down
+/// while compaction is far behind. They never stop, because it may be held up by a bad block that only an install can repair.
+const PAUSE_FOR_A_MIB: Duration = Duration::from_millis(200);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 
 /// Where a page comes from.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,6 +47,10 @@ enum Source {
 /// Installs a page of each of several groups. If one of them is refused, none is installed.
 pub fn install(parts: &Parts, pages: &[(GroupId, &Page)]) -> Result<()> {
     parts.usage.wait_for_room(Class::Heavy, &parts.engine)?;
+    if parts.engine.pacer.is_urgent(Job::Compaction) {
+        let bytes: usize = pages.iter().map(|(_, page)| page.rows.len()).sum();
+        std::thread::sleep(PAUSE_FOR_A_MIB.mul_f64(bytes as f64 / MIB as f64).min(LONGEST_PAUSE));
+    }
     if pages.len() > 1 {
         load::prefetch(parts, pages.iter().map(|&(group, _)| group), false);
     }

@@ -120,27 +120,3 @@ fn known_issue_46_a_group_whose_entities_are_all_deleted_leaves_nothing() {
     disk.store.scan(GroupId::default(), GroupId([u8::MAX; 16]), &mut count).unwrap();
     assert!(groups == 0, "known issue 46: the store still has a record of the deleted group");
 }
-
-#[test]
-#[should_panic(expected = "known issue 5232:")]
-fn known_issue_5232_a_deleted_entity_leaves_the_tables() {
-    fn secret() -> Vec<u8> {
-        let mut rng = fastrand::Rng::with_seed(1);
-        (0..300).map(|_| rng.u8(..)).collect()
-    }
-    let with_secret = |key| {
-        let value_type = Some(pb::value::ValueType::BlobValue(secret().into()));
-        let value = pb::Value { value_type, exclude_from_indexes: true, meaning: 0 };
-        Operation::Upsert(pb::Entity { key: Some(key), properties: [("secret".into(), value)].into() })
-    };
-    let disk = Fixture::new();
-    for operation in [with_secret, Operation::Delete] {
-        change(&disk, [1], operation);
-        disk.store.checkpoint().unwrap();
-    }
-    let (dir, part) = (disk.close(), &secret()[100..140]);
-    let files = std::fs::read_dir(dir.path().join("state")).unwrap().map(|it| it.unwrap().path());
-    let mut tables = files.filter(|it| it.extension().is_some_and(|it| it == "sst"));
-    let is_left = tables.any(|it| std::fs::read(it).unwrap().windows(part.len()).any(|it| it == part));
-    assert!(!is_left, "known issue 5232: a table still has its bytes");
-}

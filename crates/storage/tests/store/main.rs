@@ -20,6 +20,7 @@ mod log;
 mod long_keys;
 mod model;
 mod moments;
+mod packing;
 mod passing_errors;
 mod read_time;
 mod rechecks;

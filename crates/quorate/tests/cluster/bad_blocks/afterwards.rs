@@ -7,7 +7,7 @@ use quorate_lab::Region::{UsCentral, UsEast};
 use quorate_lab::{Fault, Region};
 use tokio::time::sleep;
 
-use super::{GIVE_UP, flip_in_blob, keep_one_copy, sample, with_idle_groups};
+use super::{GIVE_UP, flip_in_table, keep_one_copy, sample, with_idle_groups};
 use crate::client::{key, upsert};
 use crate::open::{STRONG, ever, insist};
 use crate::recovery::to_nodes;
@@ -17,7 +17,7 @@ async fn with_a_lost_group() -> Rig {
     let rig = with_idle_groups(1, 5000, |_| {}).await;
     let bytes = sample(&rig, 1).await;
     keep_one_copy(&rig, &bytes).await;
-    flip_in_blob(&rig, UsEast, &bytes);
+    flip_in_table(&rig, UsEast, &bytes);
     rig.mend().await;
     rig
 }

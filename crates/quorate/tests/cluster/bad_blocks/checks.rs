@@ -1,6 +1,7 @@
 //! `quorate verify` reads the disks themselves.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use quorate_api::admin::Verdict;
@@ -8,7 +9,7 @@ use quorate_lab::Region::{EuWest, UsEast};
 use tempfile::TempDir;
 
 use super::{GROUPS, find, preload_c, read_part, sample, with_idle_groups};
-use crate::rig::{Rig, eventually};
+use crate::rig::{Rig, eventually, metric};
 
 fn verdict(rig: &Rig) -> Verdict {
     serde_json::from_slice(&rig.try_command("verify --json").stdout).unwrap()
@@ -26,10 +27,15 @@ async fn verify_finds_a_bad_sector_that_the_kernel_and_the_store_have_cached() {
         eventually("it is read", async || read_part(&rig, UsEast, group).await.is_some()).await;
     }
     eventually("verify passes", async || rig.verifies()).await;
-    fs::hard_link(find(&rig, UsEast, "blob", &sample(&rig, 1).await).0, &link).unwrap();
+    fs::hard_link(find(&rig, UsEast, &sample(&rig, 1).await).0, &link).unwrap();
     assert!(verdict(&rig).damaged > 0);
     eventually("the disk has everything again", async || rig.verifies() && verdict(&rig).damaged == 0).await;
-    assert!(fs::read_to_string(&rig.node(UsEast).log).unwrap().contains("written anew from a cache"));
+    eventually("the bad table has gone", async || link.metadata().unwrap().nlink() == 1).await;
+    assert_eq!(
+        metric(rig.node(UsEast), "quorate_groups_damaged_total ").await,
+        0,
+        "the cached copy was not used"
+    );
 }
 
 /// Bug 3852. Nothing is being written, so only the survey meets the hang. Its thread wakes every second, and so seems to run.

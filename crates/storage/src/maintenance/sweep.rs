@@ -1,0 +1,324 @@
+//! The sweep: a thread that walks through all keys, and compacts each range down to the last level.
+//!
+//! That one job packs the tables of an older store, bounds garbage, and erases what has been deleted. A *pass* takes half of
+//! the time within which data must be erased, so a whole pass begins and ends within that time after any moment. It passes over
+//! the tables that can have nothing to drop. `journal/storage/the-sweep.md` has the reasons and the figures.
+//!
+//! A pass does not rest while the store is being converted, or once a large share of its rows has been deleted. And the shards
+//! that have left the node go ahead of it.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+use quorate_bad_blocks::{Table, blob_files, is_unfinished_blob_file, list_tables};
+use quorate_turn::chores;
+use serde::{Deserialize, Serialize};
+
+use super::{Alarm, IDLE_ROUND, ROUND};
+use crate::damage::scrubber::now;
+use crate::engine::layout::{self, Family};
+use crate::engine::{Blobs, LAST_LEVEL};
+use crate::parts::Parts;
+use crate::{Error, Result};
+
+/// A pass has about so many steps. Each also compacts level 0, so they must not be tiny.
+const STEPS: u64 = 512;
+/// The steps are spread over this share of a pass. The rest is for those that take longer than they should.
+const PLANNED_SHARE: f64 = 0.9;
+/// A pass hurries once one of so many entries of rows is a deletion that it could drop. Whether or not those hide anything, it
+/// then writes about as many entries for each as the last level's ordinary compaction does.
+const ENTRIES_PER_DELETION: u64 = 8;
+/// Fewer rows than this are not worth the hurry.
+const MIN_HURRIED_BYTES: u64 = 16 << 20;
+/// However small a shard is, freeing it rewrites all that is recent, and votes' syncs wait behind that. So shards
+/// that leave one after another are freed together. journal/membership/moving-shards.md
+const RECLAIM_EVERY: Duration = Duration::from_secs(60);
+/// A conversion leaves this share of the disk free.
+const SPARE_SHARE: u64 = 20;
+
+/// What other threads tell the sweep, and see of it.
+#[derive(Default)]
+pub struct SweepState {
+    pub alarm: Alarm,
+    /// The pass will not end in time unless compaction gets more of the cores.
+    pub is_late: AtomicBool,
+    /// A blob cannot be read, so values stay in their blob files until it has been repaired.
+    pub has_bad_blob: AtomicBool,
+}
+
+/// How far the sweep has come. Times are in milliseconds of the wall clock.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Swept {
+    /// The place in [`Family::ALL`] of the family that it is in. It is past the last one between two passes.
+    family: u8,
+    /// The first key of that family that it has not passed.
+    next: Vec<u8>,
+    /// When this pass began.
+    began: u64,
+    /// When the last whole pass began, or else the first.
+    whole_began: u64,
+    /// Whether any pass has been whole. Until then, a table may lack packing although nothing about it shows that.
+    is_converted: bool,
+}
+
+/// The keys that one step compacts.
+#[derive(Debug, PartialEq)]
+struct Step {
+    family: u8,
+    first: Vec<u8>,
+    last: Vec<u8>,
+    /// The share of all bytes that lie before them.
+    done: f64,
+}
+
+impl Swept {
+    /// Whether a table has to be compacted in this pass. No view shows anything older than the sequence number `oldest_view`.
+    fn is_wanted(&self, table: &Table, oldest_view: u64) -> bool {
+        // RocksDB gives an entry the number 0 once it is in the last level, hides nothing, and all snapshots show it.
+        let is_settled = table.file.level == LAST_LEVEL && table.newest == 0;
+        !self.is_converted || table.has_blobs || (!is_settled && table.oldest <= oldest_view)
+    }
+
+    /// The next step of this pass, if any is left.
+    fn next_step(&self, tables: &[Table], oldest_view: u64) -> Option<Step> {
+        let total: u64 = tables.iter().map(Table::bytes).sum();
+        let mut ahead = Vec::from_iter(tables.iter().filter(|it| end_of(it) >= (self.family, &self.next)));
+        let wanted = ahead.iter().filter(|it| self.is_wanted(it, oldest_view));
+        let (family, first) =
+            wanted.map(|it| (family_of(it), it.first())).min()?.max((self.family, &self.next));
+        ahead.retain(|it| end_of(it) >= (family, first));
+        ahead.sort_unstable_by_key(|it| end_of(it));
+        let done = 1.0 - ahead.iter().map(|it| it.bytes()).sum::<u64>() as f64 / total as f64;
+
+        let (mut last, mut bytes) = (first, 0);
+        for table in ahead.into_iter().take_while(|it| family_of(it) == family) {
+            (last, bytes) = (table.last(), bytes + table.bytes());
+            // A step that ended within a table of the last level would leave it to be written again by the next.
+            if bytes >= total / STEPS && table.file.level == LAST_LEVEL {
+                break;
+            }
+        }
+        Some(Step { family, first: first.into(), last: last.into(), done })
+    }
+}
+
+fn family_of(table: &Table) -> u8 {
+    let place = Family::ALL.iter().position(|family| family.name() == table.file.column_family_name);
+    place.expect("a store has no other families") as u8
+}
+
+fn end_of(table: &Table) -> (u8, &[u8]) {
+    (family_of(table), table.last())
+}
+
+fn has_many_deletions(tables: &[Table], oldest_view: u64) -> bool {
+    let rows = || tables.iter().filter(|table| table.file.column_family_name == Family::Rows.name());
+    let deletions: u64 = rows().filter(|it| it.newest <= oldest_view).map(|it| it.file.num_deletions).sum();
+    deletions * ENTRIES_PER_DELETION > rows().map(|it| it.file.num_entries).sum()
+        && rows().map(Table::bytes).sum::<u64>() > MIN_HURRIED_BYTES
+}
+
+/// The thread's whole life.
+pub fn run(parts: &Parts) {
+    let (mut sweeper, mut rest) = (Sweeper { parts, reclaimed: None, is_hurried: false }, Duration::ZERO);
+    while parts.sweep.alarm.wait_until(Instant::now() + rest) && parts.engine.check_writable().is_ok() {
+        let worked = sweeper.work();
+        // Closing the store cuts a compaction short.
+        if !parts.sweep.alarm.is_closing() {
+            rest = chores::note("sweeping the tables", worked).unwrap_or(IDLE_ROUND).min(IDLE_ROUND);
+        }
+    }
+}
+
+struct Sweeper<'a> {
+    parts: &'a Parts,
+    /// When it last began to free forgotten shards.
+    reclaimed: Option<Instant>,
+    /// The rest of this pass does not wait for its schedule.
+    is_hurried: bool,
+}
+
+impl Sweeper<'_> {
+    /// Does a piece of each job that is due, and returns how long it can sleep.
+    fn work(&mut self) -> Result<Duration> {
+        // A bad block that holds up one job must not hold up the others.
+        let (reclaimed, engine) = (self.reclaim(), &self.parts.engine);
+        if !engine.is_packed() {
+            return reclaimed;
+        }
+        Ok(self.follow_pass()?.min(reclaimed?))
+    }
+
+    /// Frees the space of the forgotten shards that no view shows any more.
+    fn reclaim(&mut self) -> Result<Duration> {
+        let Parts { engine, forgotten, format, .. } = self.parts;
+        let oldest_view = engine.oldest_snapshot();
+        let free = Vec::from_iter(forgotten.lock().clone().into_iter().filter(|it| it.1 <= oldest_view));
+        if !free.is_empty() && self.reclaimed.is_none_or(|began| began.elapsed() > RECLAIM_EVERY) {
+            self.reclaimed = Some(Instant::now());
+            for neighbours in free.chunk_by(|a, b| a.0.0 + 1 == b.0.0) {
+                engine.reclaim(neighbours[0].0, neighbours[neighbours.len() - 1].0, format.shards)?;
+                forgotten.lock().retain(|&shard, &mut sequence| !neighbours.contains(&(shard, sequence)));
+                self.parts.maintenance.ring();
+            }
+        }
+        Ok(if forgotten.lock().is_empty() { IDLE_ROUND } else { ROUND })
+    }
+
+    /// Takes the next step of the pass, or begins or ends one, if that is due.
+    fn follow_pass(&mut self) -> Result<Duration> {
+        let (parts, now) = (self.parts, now());
+        let within = u64::try_from(parts.erase_within.lock().as_millis()).unwrap_or(u64::MAX);
+        let Some(saved) = parts.node_value(layout::SWEPT) else {
+            return self.save(Swept {
+                family: 0,
+                next: Vec::new(),
+                began: now,
+                whole_began: now,
+                is_converted: false,
+            });
+        };
+        let mut swept: Swept = postcard::from_bytes(&saved)
+            .map_err(|_| Error::UnknownFormat("this release cannot read the place of its sweep".into()))?;
+        if swept.began > now {
+            // The clock has been set back.
+            return self.save(Swept { began: now, whole_began: swept.whole_began.min(now), ..swept });
+        }
+
+        let (oldest_view, tables) = (parts.engine.oldest_snapshot(), list_tables(&parts.engine.db));
+        let has_blobs = tables.iter().any(|table| table.has_blobs);
+        let obstacle = if has_blobs { self.obstacle_to_converting()? } else { None };
+        let overdue = now.saturating_sub(swept.whole_began).checked_sub(within);
+        let overdue = overdue.map(|ms| format!("the sweep is {} s behind erase_within_s", ms / 1000));
+        chores::note("erasing deleted data", obstacle.clone().or(overdue).map_or(Ok(()), Err));
+
+        // Both copies of the values take room until a conversion ends, so it goes as fast as compaction's allowance lets it.
+        let is_converting = (has_blobs || !swept.is_converted) && obstacle.is_none();
+        self.is_hurried |= has_many_deletions(&tables, oldest_view);
+        let may_wait = !is_converting && !self.is_hurried;
+        let (pass, age) = (within as f64 / 2.0, (now - swept.began) as f64);
+        let wait_for = |share: f64| {
+            let left = Duration::from_millis((share * pass - age).ceil() as u64);
+            Some(left).filter(|left| may_wait && !left.is_zero())
+        };
+        let step = swept.next_step(&tables, oldest_view);
+        let is_late = step
+            .as_ref()
+            .is_some_and(|it| age > pass * (it.done * PLANNED_SHARE + (1.0 - PLANNED_SHARE) / 2.0));
+        parts.sweep.is_late.store(is_late, Relaxed);
+
+        if let Some(Step { family, first, last, done }) = step {
+            if let Some(left) = wait_for(done * PLANNED_SHARE) {
+                return Ok(left);
+            }
+            let blobs = if obstacle.is_none() { Blobs::Emptied } else { Blobs::AsUsual };
+            parts.maintenance.ring();
+            parts.engine.compact(Family::ALL[usize::from(family)], &first, &last, blobs)?;
+            (swept.family, swept.next) = (family, [&last[..], &[0]].concat());
+        } else if usize::from(swept.family) < Family::ALL.len() {
+            // A blob file may still hold deleted values.
+            if !has_blobs {
+                self.delete_unfinished_blob_files()?;
+                (swept.whole_began, swept.is_converted) = (swept.began, true);
+            }
+            (swept.family, swept.next) = (Family::ALL.len() as u8, Vec::new());
+            self.is_hurried = false;
+        } else if let Some(left) = wait_for(1.0) {
+            return Ok(left);
+        } else {
+            // Deletions that wait in memory then reach the tables in time for the next pass.
+            parts.usage.request_checkpoint();
+            (swept.family, swept.began) = (0, now);
+        }
+        self.save(swept)
+    }
+
+    /// Why values cannot leave their blob files now, if they cannot.
+    fn obstacle_to_converting(&self) -> Result<Option<String>> {
+        let engine = &self.parts.engine;
+        if self.parts.sweep.has_bad_blob.load(Relaxed) {
+            return Ok(Some("the store's conversion waits for the repair of a bad block".into()));
+        }
+        if engine.folder.is_nowhere() {
+            return Ok(None);
+        }
+        // Each blob file has values from everywhere, so hardly any goes before the last value has been copied.
+        let disk = rustix::fs::statvfs(engine.folder.state()).map_err(io::Error::from)?;
+        let needed = engine.live_blob_bytes()
+            + (disk.f_blocks * disk.f_frsize / SPARE_SHARE).min(engine.sizes().tables);
+        let lacking = needed.checked_sub(disk.f_bavail * disk.f_frsize);
+        Ok(lacking.map(|bytes| {
+            format!("the store's conversion needs {} MB more free space", bytes.div_ceil(1_000_000))
+        }))
+    }
+
+    /// Bug 5841. RocksDB keeps for ever what it had written of a blob file when it was stopped, although nothing refers to that.
+    fn delete_unfinished_blob_files(&self) -> Result<()> {
+        let engine = &self.parts.engine;
+        let files =
+            fs::read_dir(engine.folder.state()).into_iter().flatten().flatten().map(|file| file.path());
+        for path in files.filter(|path| path.extension().is_some_and(|it| it == "blob")) {
+            // A flush that began before the upgrade may still be writing its file. A compaction would have live ones as its input.
+            let _checkpointing = self.parts.checkpointing.lock();
+            if blob_files(&engine.db).is_empty()
+                && is_unfinished_blob_file(&path, Family::Rows as u32).unwrap_or(false)
+            {
+                fs::remove_file(path)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes its place durable. It looks at once at what comes next.
+    fn save(&self, swept: Swept) -> Result<Duration> {
+        self.parts.set_node_values([(layout::SWEPT.to_vec(), layout::encode(&swept))])?;
+        self.parts.sync().map(|()| Duration::ZERO)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A table of rows with keys of one byte, and with sequence numbers in that range.
+    fn table(level: i32, [first, last]: [u8; 2], [oldest, newest]: [u64; 2]) -> Table {
+        let file = rocksdb::LiveFile {
+            column_family_name: Family::Rows.name().into(),
+            name: String::new(),
+            size: 100,
+            level,
+            start_key: Some(vec![first]),
+            end_key: Some(vec![last]),
+            num_entries: 1,
+            num_deletions: 0,
+        };
+        Table { file, oldest, newest, has_blobs: false }
+    }
+
+    /// The first byte of each step's first and last key, if compacting changed no table.
+    fn pass(tables: &[Table], is_converted: bool) -> Vec<[u8; 2]> {
+        let mut swept = Swept { family: 0, next: Vec::new(), began: 0, whole_began: 0, is_converted };
+        Vec::from_iter(std::iter::from_fn(|| {
+            let Step { family, first, last, .. } = swept.next_step(tables, 50)?;
+            (swept.family, swept.next) = (family, vec![last[0], 0]);
+            Some([first[0], last[0]])
+        }))
+    }
+
+    #[test]
+    fn a_pass_takes_only_the_tables_that_may_have_something_to_drop() {
+        let mut tables =
+            Vec::from_iter([10, 20, 30, 40].map(|key| table(LAST_LEVEL, [key, key + 9], [0, 0])));
+        assert_eq!(pass(&tables, false), [[10, 19], [20, 29], [30, 39], [40, 49]]);
+        // Views still show what these changes have replaced.
+        tables.push(table(0, [0, 99], [51, 60]));
+        assert_eq!(pass(&tables, true), [[0; 2]; 0]);
+
+        tables.push(table(5, [15, 22], [50, 60]));
+        tables[3].newest = 7;
+        assert_eq!(pass(&tables, true), [[15, 19], [19, 29], [40, 49]]);
+        tables[2].has_blobs = true;
+        assert_eq!(pass(&tables, true), [[15, 19], [19, 29], [30, 39], [40, 49]]);
+    }
+}
