@@ -235,7 +235,12 @@ class SkippingIterator : public InternalIterator {
     table_.table_->ApproximateKeyAnchors(options_, anchors).PermitUncheckedError();
     for (const auto& anchor : anchors) {
       std::string place = InternalKey(anchor.user_key, kMaxSequenceNumber, kValueTypeForSeek).Encode().ToString();
-      if (IsAhead(place) && (StartAt(place), entries_->Valid())) return place;
+      if (!IsAhead(place)) continue;
+      if (StartAt(place), entries_->Valid()) return place;
+      // The place may lie between two blocks, of which only the second is bad.
+      Reopen();
+      entries_->SeekForPrev(place);
+      if (entries_->Valid() && IsAhead(entries_->key())) return entries_->key().ToString();
     }
     return {};
   }
