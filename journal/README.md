@@ -31,12 +31,15 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 
 ## The protocol
 
+- [A ceiling fences an absent leader](protocol/a-ceiling-fences-an-absent-leader.md). How one closed time for a shard replaced a takeover and an empty entry for each group that is read.
 - [A census closes a shard](protocol/a-census-closes-a-shard.md). How a campaign learns that a vote below a closed time was never chosen.
+- [A group closes with its leader](protocol/a-group-closes-with-its-leader.md). Why a commit that has read another group no longer waits for the slowest region, and how floors came to be pushed.
 - [A large group that is behind](protocol/a-large-group-that-is-behind.md). Promises that blocked links, and a bound on what a lagging replica holds.
+- [A late peer gets no lease](protocol/a-late-peer-gets-no-lease.md). Why the excuses that kept leases through an overload were replaced by one comparison with the majority.
 - [A penalty that never ended](protocol/a-penalty-that-never-ended.md). A healthy reader that never got its lease back.
 - [A reserve for times that are closed early](protocol/a-reserve-for-early-times.md)
 - [A stand-in keeps nothing](protocol/a-stand-in-keeps-nothing.md). A write counts for its client's region, whichever region serves it.
-- [An offset between versions and the time (not built)](protocol/an-offset-for-versions.md)
+- [An offset between versions and the time](protocol/an-offset-for-versions.md)
 - [Closed times as built](protocol/closed-times-as-built.md). The rule that came of the design and its review, and where it differs from both.
 - [Closed times](protocol/closed-times.md). A design for versions that follow the serial order, and for times that are read only once they are closed.
 - [Catching up without hurting clients](protocol/coming-back.md). Catching up millions of groups without hurting clients.
@@ -96,10 +99,12 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Every path that answers or checks a read](transactions/every-path-of-a-read.md). Which function proves each answer current, confirmed and free of locks.
 - [Knowing that an answer was read](transactions/knowing-that-an-answer-was-read.md)
 - [Libraries that repeat commits use a gateway](transactions/libraries-that-repeat-commits-use-a-gateway.md). A node refuses the commits that their library may send twice, unless an operator allows them.
+- [A node has one commit function](transactions/one-commit-function.md). The same steps for a gateway, a direct caller and a commit without an id.
 - [Provisional reads](transactions/provisional-reads.md). A transaction may read what has only been proposed, and the log checks the bytes that it saw.
 - [Queues](transactions/queues.md). A message waits in its sender's outbox, anybody may deliver it, and the receiver's mark makes that happen once.
 - [Reads at an earlier time](transactions/read-time.md). A `read_time` executes logged entries over a kept checkpoint, so that a write stores nothing for it.
 - [A group's rows, and indexes that hold the entity](transactions/rows-and-covering-indexes.md). A group's rows, and a listing in one scan.
+- [The busiest group of a transaction decides it, and takes no lock](transactions/the-busiest-group-decides.md). A shared calendar takes bookings that each also write a guest's group (bug 6051).
 - [The replies of one read show all of a transaction or none](transactions/the-replies-of-one-read.md)
 - [A transaction is compressed once, where it is made](transactions/transactions-are-compressed.md). What a write costs the WAN.
 - [A transaction lives at one node, and the log has the last word](transactions/transactions-at-home.md). Answers that are safe for clients which resend and retry.
@@ -127,6 +132,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [The storage engine, and what its settings are worth](storage/storage-engine.md). Why RocksDB, and how little its settings are worth.
 - [The backup's secrets](storage/the-backups-secrets.md). Each node has the key and the credentials in files of its own. The map has only the URL and the key's fingerprint.
 - [The cache gives way](storage/the-cache-gives-way.md). Half of an overloaded node's memory was the allocator's, so the node now watches what it really takes.
+- [The log is kept by age](storage/the-log-by-age.md). It has all of `history_s` while the disk has room, and an idle node fills its segments with zeros so that they can expire.
 - [The log waits for its peers](storage/the-log-waits-for-its-peers.md). The log is kept for as long as a peer is away or behind, and the disk has room.
 - [The log waits for the backup](storage/the-log-waits-for-the-backup.md). A backup that lags counts as a peer that is away. Each node reads the tally by itself, and holds its log from a position.
 - [The store in its steady state](storage/the-steady-state.md). Why a write cost more with every minute, and how much of that is left.
@@ -142,6 +148,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [`ABORTED` must hold in every group](network/aborted-means-in-every-group.md). A transaction that committed after `ABORTED`, and fair shares of open transactions.
 - [gRPC straight on h2, with calls run in their connection's task](network/client-port.md). gRPC straight on `h2`, and hostile connections.
 - [Closing late newcomers](network/closing-late-newcomers.md). Not kept. Closing connections that have waited too long for their greeting helped in a model, and not at a real node.
+- [Finish before you begin](network/finish-before-you-begin.md). A gateway that fell behind began new calls before it ended old ones, and then ended none (bug 6100).
 - [Full links](network/full-links.md). Pings measure each link's queue, and commits are refused at their origin to keep it short.
 - [Connections pay for their time with good calls](network/hostile-connections.md). Connections pay for their time with good calls.
 - [JSON and GQL end at the port](network/json-and-gql-end-at-the-port.md). Both are translated before a call is routed, so nodes and gateways share the code and other calls pay nothing.
@@ -172,7 +179,9 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Counting the steps of a write](speed/counting-the-steps-of-a-write.md). Which steps could still be dropped, and what each gave.
 - [Every millisecond of a transaction](speed/every-millisecond-of-a-transaction.md). Nothing waits for a window at a node that has time.
 - [Every read has a budget, and every project a share](speed/expensive-reads.md). Budgets for reads, and what one project may take of a node.
+- [Fair queues in place of shares](speed/fair-queues-in-place-of-shares.md). No project has a fixed share any more. The one that has used least goes next, and nothing is refused while a thread is free.
 - [Fifteen servers](speed/fifteen-servers.md). A twelfth of the peak, with its faults.
+- [Finding the cause of slow calls](speed/finding-the-cause-of-slow-calls.md). A trace that follows each call, and a ledger of fixed size, in place of labels on metrics.
 - [Five servers through gateways](speed/five-servers-through-gateways.md). What limits five real machines, now that one machine carries 7,000 writes a second?
 - [Large commits, long queries and HTTP/1.1, beside c64d4c4](speed/large-calls-and-http-1.md). Whether rebuilding the ordinary calls had slowed the others.
 - [Large requests give way, before they are read](speed/large-requests-give-way.md). A flood of megabytes took small writes down with it.
@@ -212,6 +221,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A load generator that can be believed](testing/a-load-generator-that-can-be-believed.md). Pacing, checking every answer, and how it misled us.
 - [A quick loop](testing/a-quick-loop.md). Why the tests run under nextest, and why some keep their data in memory.
 - [A review by applications](testing/a-review-by-applications.md). Other libraries' suites found no fault. Random orders of reads, and writers in the background, did.
+- [A rig in virtual time](testing/a-rig-in-virtual-time.md). The gateway's routing runs unchanged against 180 stand-in nodes, in one thread, and a seed replays exactly.
 - [An independent record of closed times](testing/an-independent-record-of-closed-times.md)
 - [An independent record of the first fixes](testing/an-independent-record-of-the-first-fixes.md)
 - [An independent record of version 12](testing/an-independent-record-of-version-12.md)
@@ -244,6 +254,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Suspicions about waiting and memory](testing/suspicions-about-waiting-and-memory.md). What became of the suspicions that reviews of the protocol and the workers left.
 - [Tests that were loosened, and tests that fail on a busy machine](testing/tests-that-were-loosened.md). What became of each test that was loosened after a failure, and why some fail on a busy machine.
 - [Testing the census, and the third fixes of version 13](testing/the-census-and-the-third-fixes.md). What independent tests found, what they did not reach, and the runs that failed.
+- [The console's test of catching up](testing/the-consoles-test-of-catching-up.md). A darkness of under three seconds leaves nothing to catch up on, so the test now kills the dark region's node.
 - [The excuses of version 12](testing/the-excuses-of-version-12.md). A review of `729cc945` listed 19 places where the check or the simulator excused a fault, or a test was loosened, unsteady or never run. One is gone, seven are narrower, and eleven are still there.
 - [Testing the first fixes of version 13](testing/the-first-fixes-of-version-13.md). What independent tests found in each batch of fixes, and the runs that failed.
 - [The first fixes of version 14](testing/the-first-fixes-of-version-14.md)

@@ -10,6 +10,7 @@ use quorate_route::Error;
 use quorate_txn::BadHandle;
 use tonic::{Code, Status};
 
+use super::cause::caused;
 pub use super::effect::MAY_STILL_COMMIT;
 use super::effect::left_in_doubt;
 use super::library::Library;
@@ -69,6 +70,13 @@ pub fn table_full() -> Status {
         "this project has too many transactions open at this node. Nothing was written. \
          Commit or roll back the ones that you have begun, and try again.",
     )
+}
+
+/// The error of a commit that adds data to a shard whose disks are nearly full.
+pub fn no_room(why: String) -> Status {
+    Status::unavailable(format!(
+        "{why}. This call did nothing. Reads and deletes go on. Try again once data has been deleted, or disks have been added."
+    ))
 }
 
 pub fn bad_handle(why: BadHandle) -> Status {
@@ -158,7 +166,7 @@ pub fn failed(error: Error, advice: &str) -> Status {
         Error::Overloaded { .. } | Error::Unavailable { .. } | Error::Locked(_) => Code::Unavailable,
         Error::Deadline { .. } => Code::DeadlineExceeded,
     };
-    Status::new(code, format!("{error}. {advice}"))
+    caused(code, format!("{error}. {advice}"), Some(error))
 }
 
 /// The error of a call that has had no effect.

@@ -248,8 +248,26 @@ rules! {
     SlotIsNotedFirst,
     /// A read at a closed time fences the proposers that have not told of that floor themselves.
     ClosedReadsFence,
-    /// A bar goes ahead of a promise to the barred region.
-    CandidatesLearnOfTheirBars,
+    /// A replica's floor goes ahead of its promise, and the candidate takes it.
+    PromisesCarryTheFloor,
+    /// A group is read at a time only once a majority has told of that floor.
+    GroupsCloseByMajority,
+    /// A leader proposes only with a floor that is within a ceiling which a majority has had.
+    EntriesStayBelowTheCeiling,
+    /// A peer that pings without naming a ceiling may have any floor.
+    NoCeilingIsNoBound,
+    /// An allowance covers the ceilings of every session since its incarnation was last a peer.
+    LaterCeilingsCount,
+    /// An absent leader's floors are bounded only by the allowances of a majority without it.
+    AllowancesOfAMajority,
+    /// A shard is fenced only once a time above that bound is closed.
+    ShardFencesCloseATime,
+    /// That fence does not cover the heir of the absent leader.
+    ShardFencesSpareHeirs,
+    /// A floor that is told unasked waits for the votes that were cast before it.
+    PushedFloorFollowsVotes,
+    /// A restart raises every floor to the limit up to which floors may have been told.
+    RestartTakesTheFloorLimit,
 }
 
 #[cfg(feature = "sabotage")]

@@ -38,6 +38,12 @@ pub enum Feature {
     ReadsOfMarksAndSharedCommits,
     /// A node refuses the direct commits that a client library may send twice.
     DirectCommitsAreGuarded,
+    /// Pages and the blocks of a backup are compressed with zstd.
+    ZstdPagesAndBackups,
+    /// Nodes ask each other who makes their load.
+    Top,
+    /// The map has offsets between versions and the time, and a node stores the dates that it has used.
+    VersionOffsets,
 }
 
 impl Feature {

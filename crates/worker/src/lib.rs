@@ -22,6 +22,7 @@
 mod barrier;
 mod close;
 mod commit;
+mod costs;
 mod counter;
 mod driver;
 mod earlier;
@@ -43,10 +44,8 @@ mod signal;
 mod snapshots;
 mod spread;
 mod survey;
-mod tabs;
 mod turns;
 mod validate;
-mod vigour;
 mod watch;
 mod worker;
 mod workers;

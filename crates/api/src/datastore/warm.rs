@@ -38,7 +38,6 @@ impl Datastore {
         let (began, project, worker) = (Instant::now(), project_of(method, request)?, self.router.worker());
         let (tenant, grant) = (tenant_of(project.as_bytes()), pass.map(|pass| &*pass.grant));
         grant.map_or(Ok(()), |grant| grant.check(Access::Read, Some(project))).ok()?;
-        worker.admission().note_project(tenant);
         (self.node.check_open().is_ok() && !Part::Request(method).outweighs(request, MAX_WEIGHT))
             .then_some(())?;
 
@@ -54,11 +53,13 @@ impl Datastore {
         let stamp = stamps.iter().find(|(node, _)| *node == self.node.id()).map(|(_, stamp)| *stamp);
         let reply = worker.read_warm(*group, read, stamp.filter(|it| *it != ReadStamp::BARRIER)?)?;
         let (size, replies) = (reply.body.len() + read_time::MAX_BYTES, [reply]);
-        let time = read_time::time_within(self, Period::of(&replies), Consistency::Current, began, 0);
+        let time = read_time::version_within(self, Period::of(&replies), Consistency::Current, began, 0);
+        let time = time.and_then(|it| read_time::read_time_of(self, it));
         let message = join(&replies, size, |out| read_time::put(method, time, out, HEADER)).ok()?;
         pass.map_or(Ok(()), |pass| pass.recheck_for_result(false)).ok()?;
         self.router.note_answer();
         note_warm_read(began.elapsed());
+        quorate_trace::ledger::note_project(tenant, project);
         Some((tenant, message))
     }
 }

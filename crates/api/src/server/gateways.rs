@@ -75,7 +75,7 @@ struct Conversation<'a> {
 
 /// Serves a connection whose preface has been read, until it ends or has to make room.
 pub async fn attend(accepted: Accepted, preface: Preface, tls: Option<TlsAcceptor>, services: Rc<Services>) {
-    let Accepted { socket, head_start, mut registration, .. } = accepted;
+    let Accepted { socket, mut registration, .. } = accepted;
     let Ok(socket) = TcpStream::from_std(socket) else { return };
     // Deadlines come as times of this node's clock, so it does not matter how long a request has waited.
     let dispatcher = Dispatcher::new(services, registration.connection.clone(), Arrivals::default());
@@ -87,7 +87,7 @@ pub async fn attend(accepted: Accepted, preface: Preface, tls: Option<TlsAccepto
     tokio::select! {
         biased;
         () = registration.closed() => {}
-        ended = turns::run(&dispatcher, head_start, (), conversation) => {
+        ended = turns::run(&dispatcher, (), conversation) => {
             tracing::debug!(?ended, "a gateway's connection has ended");
         }
     }
@@ -278,6 +278,8 @@ impl<'a> Conversation<'a> {
                 report: Report::default(),
                 source: None,
                 version: None,
+                refusal: None,
+                spent: None,
             }),
             Some(charge),
         );
@@ -347,9 +349,9 @@ impl<'a> Conversation<'a> {
                 Err(no_such_watch())
             }
             (_, Err(why)) => Err(why.clone()),
-            (Some(Request::Call { order, expires, stamps, origin, needs }), Ok(charge)) => {
+            (Some(Request::Call { order, expires, stamps, origin, needs, traced }), Ok(charge)) => {
                 let order = Order { needs: needs.unwrap_or_default(), ..order.into_owned() };
-                self.call(order, expires, stamps, origin, charge).await
+                self.call(order, expires, stamps, origin, traced, charge).await
             }
             (None, _) => Err(Status::unimplemented(
                 "this node does not understand the gateway. Nothing was done. Upgrade the nodes.",
@@ -378,6 +380,7 @@ impl<'a> Conversation<'a> {
         expires: Instant,
         stamps: Stamps,
         origin: Option<quorate_protocol::RegionId>,
+        traced: Option<wire::Traced>,
         charge: &mut Charge,
     ) -> Result<Reply, Status> {
         let (Dispatcher { backend, connection, credit, .. }, method) = (self.dispatcher, order.method);
@@ -386,8 +389,12 @@ impl<'a> Conversation<'a> {
         charge.bill(tenant);
         credit.note_call(tenant);
         let _committing = method.writes().then(|| connection.begin_commit());
-        let answer = backend.datastore.serve_gateway(order, pass.as_ref(), expires, stamps, origin).await;
-        self.dispatcher.note_outcome(answer.result.as_ref().map_or_else(|why| why.0.into(), |_| Code::Ok));
+        let mut observed = crate::admin::top::observe_step(&order, traced);
+        let serving = backend.datastore.serve_gateway(order, pass.as_ref(), expires, stamps, origin);
+        let mut answer = observed.trace().scope(serving).await;
+        let code = answer.result.as_ref().map_or_else(|why| why.0.into(), |_| Code::Ok);
+        answer.spent = observed.end(code);
+        self.dispatcher.note_outcome(code);
         if let Ok(reply) = &answer.result {
             // A refusal says that nothing was done, so only the reply of a read may be dropped.
             charge
@@ -464,6 +471,7 @@ impl<'a> Conversation<'a> {
             .fold(of_token, Condition::max);
         let is_confirmed =
             matches!(node.confirmed_stamp(std::time::Instant::now()).now_or_never(), Some(Ok(_)));
+        let load = worker.condition();
         let wants_calls = is_confirmed && !node.membership().has_given_notice();
         Pong {
             clock: uptime(),
@@ -471,10 +479,10 @@ impl<'a> Conversation<'a> {
             chart: node.map().version,
             active_workers: node.workers().active() as u16,
             condition: if wants_calls { condition } else { condition.max(Condition::Unwell) },
-            is_overloaded: worker.admission().is_overloaded(),
-            lag: worker.lag(),
-            are_links_full: worker.admission().are_links_full(),
-            has_backlog: worker.admission().do_retries_wait(),
+            is_overloaded: load.is_overloaded,
+            lag: load.lag,
+            are_links_full: load.are_links_full,
+            has_backlog: load.are_commits_late,
         }
     }
 

@@ -107,7 +107,7 @@ pub enum Verb {
 /// The version that a mutation expects its entity to have.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Precondition {
-    /// The base version, or the update time in microseconds, which is the same number.
+    /// The base version, or the update time in microseconds.
     pub version: u64,
     /// Only a base version can say that an entity was missing. An update time cannot.
     pub may_be_missing: bool,
@@ -301,6 +301,11 @@ impl Mutation {
     /// Whether it puts a letter in its group's outbox.
     pub fn sends(&self) -> bool {
         layout::is_letter(&self.change.row)
+    }
+
+    /// Whether it is a delete.
+    pub fn deletes(&self) -> bool {
+        self.change.verb == Verb::Delete
     }
 
     /// Whether it orders the erasure of its group.

@@ -62,6 +62,8 @@ async fn converse(
                 report: Report { fate, ticket: None },
                 source: None,
                 version: None,
+                refusal: None,
+                spent: None,
             })
         };
         let reply = match (request, habit) {

@@ -17,8 +17,8 @@ use crate::output::{remark, say};
 
 /// A group that is written during this many deletions of it is given up on.
 const MAX_ROUNDS: usize = 5;
-/// A deletion waits up to five minutes for a checkpoint, and snapshots for reads of the past outlast that by up to 80.
-const MARGIN_S: u64 = 90 * 60;
+/// What reads of the past add to `erase_within_s` at most. It is the log's margin in docs/erasure.md, which is the longer one.
+const MARGIN_S: u64 = 122 * 60;
 
 /// Erase whole groups: delete every entity, and have each group forget their keys
 ///

@@ -2,10 +2,8 @@
 
 use crate::Sizes;
 
-const MIN_LOG_BYTES: u64 = 32 << 20;
 /// The part of the log that a restart replays has a fixed limit too, but that alone would dwarf a small store's data.
 const MIN_REPLAYED_BYTES: u64 = 32 << 20;
-const MAX_REPLAYED_BYTES: u64 = 256 << 20;
 const MIN_DELETED_BYTES: u64 = 512 << 20;
 const MAX_DELETED_BYTES: u64 = 4 << 30;
 
@@ -24,14 +22,6 @@ impl Space {
     /// more than the stall.
     pub fn deleted_bytes(&self) -> u64 {
         (self.sizes.live / 256).clamp(MIN_DELETED_BYTES, MAX_DELETED_BYTES)
-    }
-
-    /// How much of the log is kept for peers: what is left, but for a margin for the part that a restart replays,
-    /// and for compactions under way. That part stops growing with the data, so a large store needs less margin.
-    pub fn log_bytes(&self) -> u64 {
-        let live = self.sizes.live;
-        let margin = (live / 5 * 2).min(live / 5 + MAX_REPLAYED_BYTES);
-        (2 * live - margin).saturating_sub(self.sizes.tables).max(MIN_LOG_BYTES)
     }
 }
 
