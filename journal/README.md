@@ -128,6 +128,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Indexes that carry search and quotas (bugs 1351, 1352, 1353 and 1355)](storage/indexes-for-search-and-quotas.md). Outsized entities, several equalities, and sums that read only an index.
 - [Limits follow the memory](storage/limits-follow-the-memory.md). What grows in a small node under overload, and what it costs to bound that.
 - [Packages](storage/packages.md). One binary in a wheel, an archive and a Debian package, with hardware checksums in any build.
+- [Packed tables](storage/packed-tables.md)
 - [Queries without an ancestor](storage/queries-without-an-ancestor.md). Indexes in memory that only name groups, and batches that compare instead of keeping a state.
 - [The storage engine, and what its settings are worth](storage/storage-engine.md). Why RocksDB, and how little its settings are worth.
 - [The backup's secrets](storage/the-backups-secrets.md). Each node has the key and the credentials in files of its own. The map has only the URL and the key's fingerprint.
@@ -136,6 +137,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [The log waits for its peers](storage/the-log-waits-for-its-peers.md). The log is kept for as long as a peer is away or behind, and the disk has room.
 - [The log waits for the backup](storage/the-log-waits-for-the-backup.md). A backup that lags counts as a peer that is away. Each node reads the tally by itself, and holds its log from a position.
 - [The store in its steady state](storage/the-steady-state.md). Why a write cost more with every minute, and how much of that is left.
+- [One sweep converts, bounds garbage and erases](storage/the-sweep.md)
 - [What an apply costs](storage/what-an-apply-costs.md). Execute once, keep undo steps in the record, and ask RocksDB less. It gained a fifth, and we had hoped for half.
 
 ## The network and the client port

@@ -1,7 +1,5 @@
 # Bug 5232: a deleted entity stays in the tables
 
-**This bug is open.**
-
 **Who found it.** An independent check of the promises, at `508ef70c`.
 
 **How it showed.** The manual said that deleted data stays on disk for `history_s` and a third more. Three regions ran with `history_s = 10`. An entity of 300 random bytes was checkpointed and deleted, and one write a second followed.
@@ -11,9 +9,8 @@ With the default of an hour, a small store with one write a second lost such a v
 
 **The cause.** The limit covers only the vote log and the snapshots. A row leaves RocksDB's files when a compaction reaches them, and only further writes bring one about.
 
-**The fix.** None was tried. A periodic compaction would rewrite the whole store each hour. A compaction of each deleted key's range would rewrite a file at every level, and would leave large values in their blob files.
-The manual now says what happens, which is a weaker promise and no fix.
+**The fix.** From version 14 on, [a sweep](../storage/the-sweep.md) compacts every range that has changed, twice within `erase_within_s`.
 
-**The test** is `known_issue_5232_a_deleted_entity_leaves_the_tables`.
+**The test** is `deleted_and_overwritten_entities_leave_the_tables_of_an_idle_store`.
 
-**The cost.** None.
+**The cost.** An estimated 0.14 cores on a full node, with the default of a week.

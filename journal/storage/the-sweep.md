@@ -1,0 +1,35 @@
+# One sweep converts, bounds garbage and erases
+
+## The problem
+
+Three jobs needed old tables to be written again. A store from the release before has to lose its blob files. Deleted data has to leave the disk within a stated time ([bug 5232](../bugs/bug-5232-a-deleted-entity-stays-in-the-tables.md)).
+And garbage needs a bound, where [it had only guesses](disk-space.md): how far an estimate had fallen lately, and how many bytes the last checkpoints had read.
+
+## The options
+
+| | Result |
+|---|---|
+| RocksDB's `periodic_compaction_seconds` | It moves data only one level in each period. With a period shorter than a pass, a trial compacted for ever |
+| Compacting the range of each deleted key | It rewrites a table of every level for each deletion |
+| **A thread that walks through the keys, and saves its place** | Chosen |
+
+## What was learnt
+
+**A pass must take half of `erase_within_s`.** The design had one pass in that time. But the pace follows bytes, so a key's moment in the pass moves as the data changes, and two visits can be nearly two passes apart.
+By the design's estimate of 12 core-hours a pass, a full node spends 0.14 cores on it, and not 0.07. A range is passed over if its tables are in the last level and have only the sequence number 0, so an idle node does next to nothing.
+
+**Only the sweep empties blob files.** The trial had every compaction do so, but a compaction of level 0 would then grow by all the bodies that it refers to.
+
+**"The upper levels hide a fifth" is true only of rows of one size.** We first rewrote only those tables of the last level that were dense with deletions. A test then deleted half of a store's large rows, and their space was still not free after two minutes.
+The deletions had probably never left the upper levels, because RocksDB hastens only a table that is mostly deletions. Now a pass hurries once an eighth of all entries are deletions, which is a count and no guess. A few huge rows among many small ones still wait for the schedule.
+
+**RocksDB never deletes an unfinished blob file** ([bug 5841](../bugs/bug-5841-an-unfinished-blob-file-stays.md)).
+
+**A shard's compaction must wait for its last view.** Otherwise it keeps the rows for that view, and nothing comes back to them for an hour.
+
+## The figures
+
+Adding a fourth node to three now shrinks the old ones by 21%, where it was 8%.
+
+Three idle regions ran with `erase_within_s = 10` and `history_s = 10`. Markers were in a group's record, in small, large and huge rows, in an index, in an overwritten entity and in an erased group. The tables were searched raw and with their zstd blocks unpacked.
+The markers had left the tables of rows within 16 s, and those of records within 63 s.
