@@ -159,6 +159,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Metrics and the console](network/metrics-and-console.md). What is measured, and what a request pays for it.
 - [Our own HTTP/2](network/our-own-http2.md). The `h2` crate took a third of a gateway's CPU, and what replacing it gained.
 - [How a gateway routes by health](network/routing-by-health.md). Pings, and not the time of calls, tell a gateway which nodes to avoid.
+- [Send only on credit](network/send-only-on-credit.md). Each link has a window, which its pings measure. A silence tells a longer path from a narrow one (bugs 2700 and 6104).
 - [The wire between a gateway and a node](network/the-gateways-wire.md). Frames of our own reach the worker that owns a group, which gRPC cannot.
 - [The port has crates of its own](network/the-port-has-crates-of-its-own.md)
 - [A list of tokens is trusted only while a majority confirms it](network/tokens-need-a-lease.md). Three ways in which a revoked token lived on, and the one rule that ends them.
@@ -177,6 +178,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A warm read is a plain function](speed/a-warm-read-is-a-plain-function.md). A read that need not wait does without futures, whose copies topped its profile.
 - [The baseline](speed/baseline.md). The first full run, which later figures are compared with.
 - [Beside etcd and Cassandra](speed/beside-etcd-and-cassandra.md). The last whole run of the comparison, on code without gateways.
+- [Calls and votes share packets](speed/calls-and-votes-share-packets.md). Under load, a gateway's calls for one node take one link, and links write at most once in a beat (bug 6150).
 - [Commits give way first](speed/commits-give-way-first.md). What a cluster does with twice the load that its cores carry, and with the backlog afterwards.
 - [Counting the steps of a write](speed/counting-the-steps-of-a-write.md). Which steps could still be dropped, and what each gave.
 - [Every millisecond of a transaction](speed/every-millisecond-of-a-transaction.md). Nothing waits for a window at a node that has time.
@@ -189,10 +191,12 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Large requests give way, before they are read](speed/large-requests-give-way.md). A flood of megabytes took small writes down with it.
 - [Many partitions](speed/many-partitions.md). Why three nodes a region with eight partitions cost twice as much, and two designs that did not help.
 - [One admission control](speed/one-admission-control.md). One table in place of eleven limiters, and a backlog that prolonged an overload.
+- [One queue that admits by deadline](speed/one-queue-that-admits-by-deadline.md). A call waits if it will start in time, and is otherwise refused at once. A queue that keeps refusing gets short, and retries go last.
 - [One thread until it is busy, and a beat while CPU is short](speed/one-thread-until-it-is-busy.md). Waking fewer threads.
 - [Overload](speed/overload.md). The first design of admission, partly replaced.
 - [Partitions that fold](speed/partitions-that-fold.md). A node uses only as many workers as its load needs, and their partitions share packets.
 - [Patching a listing](speed/patching-a-listing.md). After a write, a cached query runs again over only its old results and the changed rows.
+- [Refusals keep their type, and a worker reports once](speed/refusals-keep-their-type.md). A failure's cause travels inside its status, and one function makes the report of a worker's load.
 - [Requests and entities are checked without being decoded](speed/requests-are-not-decoded.md). Checking and editing protobuf in its encoded form, with a quarter of the allocations.
 - [Results at 00a692ba, beside c64d4c4, etcd and MongoDB](speed/results-at-00a692ba.md). Three alternating rounds of plain release builds.
 - [Results at 1380228e, beside older versions, MongoDB and etcd](speed/results-at-1380228e.md). The runs behind the manual's one table.

@@ -232,11 +232,18 @@ impl<'a> Conversation<'a> {
                 {
                     Arc::make_mut(stamps).iter_mut().for_each(|(_, stamp)| *stamp = ReadStamp::NONE);
                 }
+                if let (Some(Request::Call { traced: Some(traced), .. }), Some(_)) = (&mut request, &pass) {
+                    crate::admin::top::take_report(traced);
+                }
                 let is_answered = match (&request, &pass) {
                     (Some(Request::Call { order, expires, stamps, .. }), Some(pass))
                         if uptime() < self.warm_until.get().min(*expires) =>
                     {
                         self.answer_warm(head.number, order, pass.as_ref(), stamps).is_some()
+                    }
+                    (Some(Request::Ping), _) => {
+                        self.outbox.set_beat(wire::beat_in(rest));
+                        false
                     }
                     (Some(Request::Hello(token)), _) => {
                         self.show(token.as_deref());

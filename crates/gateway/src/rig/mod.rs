@@ -5,6 +5,7 @@
 
 mod load;
 mod node;
+mod overload;
 mod scenarios;
 
 use std::cell::RefCell;
@@ -23,6 +24,8 @@ use tokio::time::sleep;
 use crate::Options;
 use crate::cluster::{Cluster, Dialer};
 use crate::list::List;
+use crate::pace::Pace;
+use crate::threads::MEASURE_EVERY;
 use load::Record;
 use node::Node;
 
@@ -100,6 +103,7 @@ impl Access {
 struct Gateway {
     region: usize,
     cluster: Rc<Cluster>,
+    pace: Rc<Pace>,
     access: Access,
 }
 
@@ -143,7 +147,15 @@ impl Gateway {
         let cluster = Cluster::new(dialer, &options, list);
         let keeping = cluster.clone();
         spawn_local(async move { keeping.keep_in_touch().await });
-        Gateway { region, cluster, access: Access::default() }
+        let pace = Rc::<Pace>::default();
+        let (adjusting, of) = (pace.clone(), cluster.clone());
+        spawn_local(async move {
+            loop {
+                sleep(MEASURE_EVERY).await;
+                adjusting.adjust(&of, MEASURE_EVERY, 0.0);
+            }
+        });
+        Gateway { region, cluster, pace, access: Access::default() }
     }
 }
 

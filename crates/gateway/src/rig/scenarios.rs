@@ -2,7 +2,7 @@
 
 use rand::random_range;
 
-use super::load::{Clients, Summary};
+use super::load::Clients;
 use super::*;
 
 /// A few nodes in each region, and one gateway.
@@ -46,7 +46,7 @@ impl Rig {
 fn storm(seed: u64) -> u64 {
     Rig::run(seed, MEDIUM, async |rig| {
         println!("seed {seed}");
-        let _clients = rig.offer_everywhere(200.0);
+        let clients = rig.offer_everywhere(200.0);
         for _ in 0..40 {
             spawn_local(rig.clone().strike());
             sleep(Duration::from_millis(500)).await;
@@ -54,6 +54,10 @@ fn storm(seed: u64) -> u64 {
         sleep(Duration::from_secs(20)).await;
         let after = rig.watch(0..REGIONS, 2).await;
         assert!(after.failed == 0 && after.reads[1] < 200, "it has not recovered: {after:?}");
+        drop(clients);
+        sleep(Duration::from_secs(20)).await;
+        let _clients = rig.offer_everywhere(200.0);
+        assert_eq!(rig.watch(0..REGIONS, 1).await.done_abroad, 0, "the calls have not come home");
         rig.record.trace()
     })
 }
@@ -82,30 +86,167 @@ fn seventy_five_gateways_lose_no_call_when_one_region_of_a_hundred_and_eighty_no
     });
 }
 
-/// The first gateway's access to the network carries only this part of its load for 20 s. Returns the share of what that allows
-/// that was done, the calls during that time, and those from ten seconds after it.
-fn narrow(shape: Shape, rate: f64, part: f64) -> (f64, Summary, Summary) {
+/// The first gateway's access to the network carries only this part of its load for a while. All that it allows must be done,
+/// and quickly. No commit may end in doubt, and soon afterwards all must be as before.
+fn check_narrow_link(shape: Shape, rate: f64, part: f64, seconds: u64, median: u128) {
     Rig::run(0, shape, async |rig| {
         let _clients = rig.offer(0, rate);
         rig.watch(0..1, 2).await;
         let (access, need) = (&rig.gateways[0].access, rig.need().await);
         access.narrow(Some(need.map(|it| it * part)));
-        let narrow = rig.watch(0..1, 20).await;
+        let narrow = rig.watch(0..1, seconds).await;
         access.narrow(Some(need.map(|it| it / 0.65)));
         rig.watch(0..1, 10).await;
-        (narrow.done_per_second / (rate * part), narrow, rig.watch(0..1, 3).await)
+        let after = rig.watch(0..1, 2).await;
+        assert!(narrow.done_per_second > 0.85 * rate * part && narrow.reads[0] <= median, "{narrow:?}");
+        assert_eq!(narrow.in_doubt, 0);
+        assert!(after.failed == 0 && after.reads[1] <= 200, "{after:?}");
     })
 }
 
+/// Bug 6104.
 #[test]
-#[should_panic(expected = "known issue 6104:")]
-fn known_issue_6104_a_narrow_link_is_used_well_and_its_calls_stay_quick() {
-    for (shape, rate, part) in [(Shape::SMALL, 2000.0, 0.77), (MEDIUM, 3000.0, 0.3)] {
-        let (used, narrow, after) = narrow(shape, rate, part);
-        assert!(
-            used > 0.85 && narrow.reads[0] <= 200,
-            "known issue 6104: {used:.2} of it was used: {narrow:?}"
-        );
-        assert!(after.failed == 0 && after.reads[1] <= 200, "{after:?}");
+fn a_narrow_link_is_used_well_and_its_calls_stay_quick() {
+    check_narrow_link(Shape::SMALL, 2000.0, 0.77, 20, 200);
+}
+
+/// Bug 2700. All nodes are late by turns, and copies of their calls would only add to the queue.
+#[test]
+fn so_is_one_that_the_links_to_many_nodes_share() {
+    check_narrow_link(Shape { gateways_per_region: 1, ..Shape::PEAK }, 10_000.0, 0.77, 10, 200);
+}
+
+#[test]
+fn so_is_one_that_carries_only_a_fifth_of_the_load() {
+    check_narrow_link(MEDIUM, 3000.0, 0.2, 6, 1000);
+}
+
+#[test]
+fn a_path_that_suddenly_becomes_longer_is_not_taken_for_a_narrow_one() {
+    for (shape, rate, millis, is_home_dead) in [
+        (Shape::SMALL, 7000.0, 500, false),
+        (Shape::SMALL, 7000.0, 110, true),
+        (MEDIUM, 7000.0, 500, true),
+        (MEDIUM, 300.0, 1000, false),
+    ] {
+        Rig::run(0, shape, async |rig| {
+            let _clients = rig.offer(0, rate);
+            rig.nodes.iter().filter(|it| is_home_dead && it.id.region.index() == 0).for_each(|it| it.kill());
+            let before = rig.watch(0..1, 3).await;
+            rig.gateways[0].access.lengthen(millis);
+            let (first, later) = (rig.watch(0..1, 6).await, rig.watch(0..1, 2).await);
+            assert_eq!([before.failed, first.failed, later.failed], [0; 3]);
+            assert!(later.reads[1] <= u128::from(millis) + 150, "{later:?}");
+        });
+    }
+}
+
+/// Its region never falls silent, and no other region can stand in.
+#[test]
+fn nor_is_the_path_to_one_node_of_several() {
+    for millis in [90, 200, 500, 1000] {
+        Rig::run(0, MEDIUM, async |rig| {
+            let _clients = rig.offer(0, 7000.0);
+            rig.nodes[3..].iter().for_each(|node| node.kill());
+            rig.watch(0..1, 1).await;
+            rig.nodes[0].access.lengthen(millis);
+            let (first, later) = (rig.watch(0..1, 6).await, rig.watch(0..1, 2).await);
+            assert_eq!([first.failed, later.failed], [0; 2]);
+            assert!(later.reads[1] <= u128::from(millis) + 150, "{later:?}");
+        });
+    }
+}
+
+/// No silence shows that, so the window must close before it can tell.
+#[test]
+fn nor_is_one_that_becomes_longer_by_degrees() {
+    Rig::run(0, MEDIUM, async |rig| {
+        let _clients = rig.offer(0, 7000.0);
+        let lengthening = async {
+            for millis in (0..=300).step_by(2) {
+                rig.gateways[0].access.lengthen(millis);
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        let (first, later) =
+            (tokio::join!(biased; rig.watch(0..1, 8), lengthening).0, rig.watch(0..1, 2).await);
+        assert_eq!([first.failed, later.failed], [0; 2]);
+        assert!(later.reads[1] <= 450, "{later:?}");
+    });
+}
+
+/// Every ping to another region then spans a pause of the gateway.
+#[test]
+fn windows_open_although_the_gateway_is_held_up_all_the_time() {
+    Rig::run(0, Shape::SMALL, async |rig| {
+        rig.nodes[..2].iter().for_each(|node| node.kill());
+        spawn_local(async {
+            loop {
+                quorate_virtual_time::hold_up(Duration::from_millis(75));
+                sleep(Duration::from_millis(25)).await;
+            }
+        });
+        let _clients = rig.offer(0, 2000.0);
+        let (first, later) = (rig.watch(0..1, 4).await, rig.watch(0..1, 2).await);
+        assert!(first.failed + later.failed == 0 && later.reads[1] <= 500, "{first:?} {later:?}");
+    });
+}
+
+#[test]
+fn a_burst_on_a_wide_link_waits_for_credit_only_for_a_moment() {
+    Rig::run(0, Shape::SMALL, async |rig| {
+        (0..1500).for_each(|_| rig.begin(0));
+        let burst = rig.watch(0..1, 1).await;
+        // The node's core takes 95 ms over them.
+        assert!(burst.done_per_second == 1500.0 && burst.failed == 0 && burst.reads[1] < 120, "{burst:?}");
+    });
+}
+
+#[test]
+fn the_calls_that_a_starved_node_has_no_time_for_go_abroad_and_none_fails() {
+    Rig::run(0, Shape::SMALL, async |rig| {
+        let _clients = rig.offer(0, 5000.0);
+        rig.watch(0..1, 1).await;
+        rig.nodes[0].starve(0.1);
+        let (first, later) = (rig.watch(0..1, 4).await, rig.watch(0..1, 4).await);
+        assert_eq!([first.failed, later.failed], [0; 2]);
+        assert!(later.reads[1] <= 300, "{later:?}");
+    });
+}
+
+/// The packets that the first gateway sends and receives for each call, and its reads' 99th percentile.
+fn packets_and_wait(shape: Shape, rate: f64) -> (f64, u128) {
+    Rig::run(0, shape, async |rig| {
+        let _clients = rig.offer(0, rate);
+        let packets = || rig.gateways[0].access.0.iter().map(|way| way.pieces.get()).sum::<u64>();
+        rig.watch(0..1, 2).await;
+        let (before, calls) = (packets(), rig.watch(0..1, 1).await);
+        assert_eq!((calls.failed, calls.done_abroad), (0, 0));
+        ((packets() - before) as f64 / calls.done_per_second, calls.reads[1])
+    })
+}
+
+/// Bug 6150.
+#[test]
+fn calls_share_packets_at_the_peak_and_wait_for_no_beat_where_that_gains_little() {
+    let large = Shape { gateways_per_region: 1, ..Shape::PEAK };
+    let [peak, light, on_one_link] = [(large, 33_000.0), (large, 3000.0), (Shape::SMALL, 8000.0)]
+        .map(|(shape, rate)| packets_and_wait(shape, rate));
+    println!("{peak:?} {light:?} {on_one_link:?}");
+    assert!(peak.0 < 0.8 && peak.1 <= 7, "{peak:?}");
+    assert!(light.1 <= 1 && on_one_link.1 <= 2, "{light:?} {on_one_link:?}");
+}
+
+/// Its calls then take the link of one worker to each node.
+#[test]
+fn a_busy_gateway_still_notices_any_worker_that_stops() {
+    for worker in 0..2 {
+        Rig::run(0, MEDIUM, async |rig| {
+            let _clients = rig.offer(0, 7000.0);
+            rig.watch(0..1, 2).await;
+            rig.nodes[0].pause_worker(worker, true);
+            let (first, later) = (rig.watch(0..1, 1).await, rig.watch(0..1, 1).await);
+            assert!(first.failed == 0 && first.reads[1] < 500 && later.reads[1] < 50, "{first:?} {later:?}");
+        });
     }
 }
