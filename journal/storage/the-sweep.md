@@ -33,3 +33,7 @@ Adding a fourth node to three now shrinks the old ones by 21%, where it was 8%.
 
 Three idle regions ran with `erase_within_s = 10` and `history_s = 10`. Markers were in a group's record, in small, large and huge rows, in an index, in an overwritten entity and in an erased group. The tables were searched raw and with their zstd blocks unpacked.
 The markers had left the tables of rows within 16 s, and those of records within 63 s.
+
+A store of 270 MB was written by `b299f29f` and by this release before its upgrade, and `b299f29f` then exported the same 100,000 entities from it. After the upgrade it refused the store.
+The node was killed 40 times, each after 0.3 to 4 s, on overloaded cores. The export stayed the same, but **the conversion hardly advanced until the kills ended.** The store's table of references had 2 MB, and stood for all 270 MB, so its compaction was never finished.
+The same inflation can make a conversion's largest compaction a hundred times the size of a table, if a store has nothing but large values. Cutting such tables into small ones first should cure both, and has not been tried.
