@@ -13,11 +13,22 @@ All figures are from [the rig](../testing/a-rig-in-virtual-time.md), with one se
 | The gateway's network carries | | Share of that done | Read p50, ms | Failed after being sent | Ten seconds later |
 |---|---|---|---|---|---|
 | 77% of 2,000 calls a second, to one node | Before | 85% | 804 | 6,822 | Calls fail |
-| | After | 100% | 127 | 0 | Normal |
+| | After | 100% | 72 | 0 | Normal |
 | 77% of 10,000, to 36 nodes | Before | 98% | 1,029 | 578 | Read p99 2,460 |
-| | After | 98% | 97 | 0 | Normal |
+| | After | 99% | 73 | 0 | Normal |
 | 20% of 3,000, to three nodes | Before, for 10 s | 46% | 2,220 | 12,557 | A quarter is done |
-| | After, for 6 s | 91% | 696 | 0 | Normal |
+| | After, for 6 s | 91% | 591 | 0 | Normal |
+
+**On real TCP,** `mail` ran through a link that carried 77% of it. These are single runs, on four cores of a very busy machine. The median counts whole operations, of which only about half get through at the first try.
+
+| | Share of what the link allows | Read p50, ms | Ten seconds later |
+|---|---|---|---|
+| `b299f29f`, on other cores | 69%; 66% | 3,875; 4,182 | Calls fail |
+| Each ping sets the rate anew | 95%; 96% | 270; 219 | Normal |
+| The same, with 50 ms in place of 75 | 86% | 1,761 | Calls fail |
+| **A limited link's rate is a mean over three targets** | 93% | 127 | Normal |
+
+The rig had missed that, because its answers all have one size. Real ones differ, so the window swung between 60 and 230 KB. Our first guess had been that silences had lengthened the path, and a trace showed none.
 
 ## The hard part is the path
 
@@ -45,12 +56,12 @@ A pause of the gateway itself counts as a silence too. At first such pings were 
 
 In the second case the gateway spreads the groups over links that have carried nothing, and each has to open its window first.
 
-**Another cost.** A starved node used to show its overload at once, and lost more groups than it had to. Now the queue stands in the gateway, and the node keeps more of them. Four seconds after it was starved, the read p99 was 236 ms, against 30. No call failed in either.
+**Another cost.** A starved node used to show its overload at once, and lost more groups than it had to. Now the queue stands in the gateway, and the node keeps more of them. Four seconds after it was starved, the read p99 was 141 ms, against 30. No call failed in either.
 
 ## What went
 
 `is_full`, `Traffic`, `is_clogged`, `are_most_late` and the holding of calls for 250 ms are gone, with their six constants. The window has eight, and the wait for it one. So `gateway/cluster` has **60 constants, where it had 57.**
 We had hoped for fewer. What has shrunk is the number of rules: one decides whether any copy of a call may leave.
 
-**What is left.** The shares still go by a ping's delay, so a third of the calls go abroad when only the gateway's own network is narrow. The window limits what a node has not read, and not what waits in its admission control.
+**What is left.** The shares still go by a ping's delay, so a sixth of the calls go abroad when only the gateway's own network is narrow. The window limits what a node has not read, and not what waits in its admission control.
 If a narrow link's requests are so large that its answers pause, it counts as a longer path, and its queue may reach 1.5 s.

@@ -26,7 +26,7 @@ Neither is enough alone. One link costs 4% more CPU at a node of three workers, 
 **What lost, by reasoning.** The first call of each beat could choose the link, so that more calls meet their own worker. But commits would then be answered on links that carry nothing else, each in a packet of its own.
 Changing the link every second would spread the work of passing calls on, but no better than a random choice does.
 
-**In the rig,** a gateway with 33,000 calls a second to 36 nodes of three workers takes 0.74 packets for a call, and a read takes 4 ms. At 3,000 calls a second there is no beat, and a call takes 2.19 packets.
+**In the rig,** a gateway with 33,000 calls a second to 36 nodes of three workers takes 0.74 packets for a call, and a read takes 4 ms. At 3,000 calls a second there is no beat, and a call takes 2.19 packets. The built version has not yet been counted or timed on real sockets, so the cost in latency is an estimate: about 3 ms for a read, and 10 for a write.
 
 **What is left.** With 1,000 machines, a gateway and a node exchange 160 calls a second, and no beat of a few milliseconds joins many. That needs a hop within the region, or each user's calls at one gateway. Neither is built.
 A worker that stops while another's link carries its calls is noticed after up to 400 ms, where it was 140.

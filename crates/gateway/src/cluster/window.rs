@@ -41,7 +41,7 @@ pub struct Window {
     /// The round trip without a queue.
     path: Duration,
     target: Duration,
-    /// The rate as of the last ping that was in time, and how many have been late since.
+    /// The rate, and how many pings in a row have been late.
     rate: f64,
     late_pings: i32,
     /// Whether a ping has been late, and calls have been waiting ever since.
@@ -140,19 +140,23 @@ impl Window {
         let has_lengthened = self.path > self.target;
         self.target = LONGEST_TARGET.min(2 * self.path + QUEUE);
         let per_second = |bytes: f64, time: Duration| bytes / time.max(SHORTEST_PROOF).as_secs_f64();
-        let (shown, target) = (per_second(ahead, round_trip), self.target.as_secs_f64());
-        if round_trip > self.target {
-            self.size = LEAST_BYTES.max(shown * KEPT.powi(self.late_pings) * target);
-            (self.late_pings, self.is_limited) = (self.late_pings + 1, true);
-            return;
-        }
-        let kept = if std::mem::take(&mut self.late_pings) > 0 { 0.0 } else { self.rate * KEPT };
-        self.rate = shown.max(per_second(read, now.since(since))).max(kept);
-        self.is_limited &= self.holds_calls() && !has_lengthened;
+        let (shown, is_late) = (per_second(ahead, round_trip), round_trip > self.target);
+        self.rate = match self.is_limited {
+            // Answers differ in size, so a single ping would make the window swing between a long queue and an idle link.
+            true => {
+                let weight = round_trip.max(self.target / 3).div_duration_f64(3 * self.target).min(1.0);
+                self.rate + (shown - self.rate) * weight
+            }
+            false if is_late => shown,
+            false => shown.max(per_second(read, now.since(since))).max(self.rate * KEPT),
+        };
+        self.late_pings = if is_late { self.late_pings + 1 } else { 0 };
+        self.is_limited = is_late || (self.is_limited && self.holds_calls() && !has_lengthened);
+        let carried = self.rate * self.target.as_secs_f64();
         self.size = match self.is_limited {
-            true => LEAST_BYTES.max(self.rate * target),
+            true => LEAST_BYTES.max(carried * KEPT.powi(self.late_pings)),
             // On a long path, the target alone would only double it with each ping.
-            false => BURST_BYTES.max(2.0 * self.rate * target),
+            false => BURST_BYTES.max(2.0 * carried),
         };
     }
 
