@@ -1,4 +1,4 @@
-//! Sharing out the disk, so that the folder stays under twice the live data.
+//! Sharing out the disk among the log, and the files that are being deleted.
 
 use crate::Sizes;
 

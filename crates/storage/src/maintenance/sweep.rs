@@ -195,7 +195,12 @@ impl Sweeper<'_> {
 
         // Both copies of the values take room until a conversion ends, so it goes as fast as compaction's allowance lets it.
         let is_converting = (has_blobs || !swept.is_converted) && obstacle.is_none();
-        self.is_hurried |= has_many_deletions(&tables, oldest_view);
+        // On a disk that is nearly full, every deletion is worth a pass.
+        let frees_room = |Table { file, newest, .. }: &Table| {
+            file.column_family_name == Family::Rows.name() && file.num_deletions > 0 && *newest <= oldest_view
+        };
+        let is_urgent = parts.is_short_of_room.load(Relaxed) && tables.iter().any(frees_room);
+        self.is_hurried |= is_urgent || has_many_deletions(&tables, oldest_view);
         let may_wait = !is_converting && !self.is_hurried;
         let (pass, age) = (within as f64 / 2.0, (now - swept.began) as f64);
         let wait_for = |share: f64| {
@@ -206,7 +211,7 @@ impl Sweeper<'_> {
         let is_late = step
             .as_ref()
             .is_some_and(|it| age > pass * (it.done * PLANNED_SHARE + (1.0 - PLANNED_SHARE) / 2.0));
-        parts.sweep.is_late.store(is_late, Relaxed);
+        parts.sweep.is_late.store(is_late || is_urgent, Relaxed);
 
         if let Some(Step { family, first, last, done }) = step {
             if let Some(left) = wait_for(done * PLANNED_SHARE) {

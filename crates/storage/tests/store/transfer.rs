@@ -245,3 +245,16 @@ fn a_patch_is_refused_if_it_is_garbage_or_the_outlined_rows_have_changed() {
     assert!(!fits(&outline, &patch));
     assert!(source.store.export_patch(group(1), None, b"\xff\xff").unwrap().is_some());
 }
+
+#[test]
+fn pages_have_zstd_only_once_the_cluster_allows_it_and_are_replayed_either_way() {
+    let source = Fixture::new();
+    (1..=20).for_each(|message| source.apply(1, delivery(1, message, 2000)));
+    for (is_allowed, format) in [(false, 11), (true, 14)] {
+        source.store.set_sends_zstd(is_allowed);
+        let (page, target) = (source.store.export(group(1), None).unwrap().unwrap(), Fixture::new());
+        assert_eq!(page.rows[0], format);
+        target.store.install(group(1), &page).unwrap();
+        assert_eq!(target.reopen().checksum(1), source.checksum(1));
+    }
+}
