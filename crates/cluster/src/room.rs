@@ -13,8 +13,8 @@ use crate::ClusterMap;
 
 /// The map's section, which lists the nodes that are not [`Fullness::Roomy`].
 const SECTION: &str = "room";
-/// A small disk keeps this much in reserve, if that is no more than a quarter of it. It is what the log and a checkpoint may take at once.
-const LEAST_RESERVE_BYTES: u64 = 256 << 20;
+/// A small disk keeps this much in reserve, if that is no more than a third of it. The log, a checkpoint and compactions take that at once.
+const LEAST_RESERVE_BYTES: u64 = 512 << 20;
 /// A commit that deletes something may write this much too on disks that are [`Fullness::Short`]. Programs keep counters beside what they delete.
 const WRITTEN_BESIDE_A_DELETE: usize = 4 << 10;
 
@@ -50,7 +50,7 @@ impl Fullness {
     #[must_use]
     pub fn after(self, DiskUse { own, log, free }: DiskUse, reserve_percent: u64) -> Fullness {
         let size = own + free;
-        let reserve = (size / 100 * reserve_percent).max(LEAST_RESERVE_BYTES.min(size / 4));
+        let reserve = (size / 100 * reserve_percent).max(LEAST_RESERVE_BYTES.min(size / 3));
         let limits = [
             (Fullness::Full, free, reserve / 2),
             (Fullness::Short, free + log, reserve),
@@ -149,8 +149,8 @@ mod tests {
     fn neither_the_log_nor_other_programs_files_make_a_disk_full() {
         assert_eq!(Roomy.after(DiskUse { own: 80 * GB, log: 30 * GB, free: 20 * GB }, 10), Roomy);
         assert_eq!(Roomy.after(DiskUse { own: GB / 100, log: 0, free: GB / 10 }, 10), Roomy);
-        assert_eq!(Roomy.after(DiskUse { own: GB, log: GB / 2, free: GB / 5 }, 10), Roomy);
-        assert_eq!(Roomy.after(DiskUse { own: GB, log: 0, free: GB / 5 }, 10), Short);
+        assert_eq!(Roomy.after(DiskUse { own: GB, log: GB / 2, free: GB / 4 }, 10), Roomy);
+        assert_eq!(Roomy.after(DiskUse { own: GB, log: 0, free: GB / 4 }, 10), Short);
         assert_eq!(Full.after(DiskUse { own: GB, log: 0, free: 0 }, 0), Roomy);
     }
 

@@ -12,6 +12,8 @@ pub const LEVEL_0_TABLES: u64 = 16;
 /// Each level of rows is this many times as large as the one above it. The upper levels together then take a fifth as much
 /// as the last one, and that is about as much garbage as they can hide.
 pub const LEVEL_RATIO: u64 = 6;
+/// A compaction holds its inputs and its outputs at once, and several run side by side in the room that a nearly full disk has left.
+pub const COMPACTIONS_IN_A_DISK: u64 = 32;
 /// Every compaction writes the list of all tables anew, so tables grow once a store has about this many.
 const MANY_TABLES: u64 = 4096;
 const MAX_TABLE_BYTES: u64 = 256 * MIB as u64;
@@ -45,7 +47,7 @@ pub fn packing() -> Settings {
 /// What a store is opened with, whose tables take so many bytes.
 pub fn initial(version: u32, bytes: u64, cache_bytes: usize) -> Settings {
     let format = is_packed_at(version).then(packing).unwrap_or_default();
-    [format, changing(&Sizes { live: bytes, ..Sizes::default() }, cache_bytes)].concat()
+    [format, changing(&Sizes { live: bytes, ..Sizes::default() }, cache_bytes, u64::MAX)].concat()
 }
 
 /// How many tables level 0 of a family gathers before they are compacted.
@@ -68,8 +70,8 @@ pub fn upper_bytes(family: Family, live: u64, cache_bytes: usize) -> u64 {
     if family == Family::Records { gathered * 3 / 4 } else { gathered / 4 }
 }
 
-/// The settings that follow the data.
-pub fn changing(&Sizes { live, garbage, .. }: &Sizes, cache_bytes: usize) -> Settings {
+/// The settings that follow the data, on a disk of that size.
+pub fn changing(&Sizes { live, garbage, .. }: &Sizes, cache_bytes: usize, disk_bytes: u64) -> Settings {
     let buffer = buffer(cache_bytes) as u64;
     let table = (live / MANY_TABLES).next_power_of_two().clamp(buffer, MAX_TABLE_BYTES);
     // Only a store that has not been converted has blob files. Each compaction copies what it meets of this share of them,
@@ -79,11 +81,12 @@ pub fn changing(&Sizes { live, garbage, .. }: &Sizes, cache_bytes: usize) -> Set
         _ if garbage > live / 10 => 0.25,
         _ => 0.0,
     };
+    let largest = (25 * buffer).max(12 * table).min(disk_bytes / COMPACTIONS_IN_A_DISK).max(3 * table);
     let mut settings = vec![
         (Family::Rows, "blob_garbage_collection_age_cutoff", collected.to_string()),
         (Family::Rows, "target_file_size_base", table.to_string()),
         // A compaction needs this much room, however large the store is.
-        (Family::Rows, "max_compaction_bytes", (25 * buffer).max(12 * table).to_string()),
+        (Family::Rows, "max_compaction_bytes", largest.to_string()),
     ];
     // RocksDB writes each table of the last level once more when the snapshots from before it have gone. In a busy store, an
     // ordinary compaction soon replaces that table anyway, and in a large one the sweep does.

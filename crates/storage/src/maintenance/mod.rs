@@ -40,7 +40,7 @@ const SHORT_CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
 const BYTES_PER_ROUND: u64 = 32 << 30;
 /// Levels are compacted a table at a time, so they exceed their sizes by a little even if compaction keeps up.
 const MAX_UNEVEN_BYTES: u64 = 1 << 30;
-/// Compaction is never urgent while less than this waits for it.
+/// Compaction is never urgent while less than this waits for it, unless the disk is small.
 const MIN_URGENT_BYTES: u64 = 256 << 20;
 
 /// Wakes one of the threads.
@@ -102,6 +102,7 @@ impl Background {
             space: Space::default(),
             spared: Mutex::default(),
             room_for_log: u64::MAX,
+            disk_bytes: u64::MAX,
             hurried: Instant::now(),
             turn: padding::Turn::begin(parts.log.segments.end()),
             settings: Vec::new(),
@@ -182,6 +183,7 @@ struct Maintenance {
     spared: Mutex<spared::Spared>,
     /// As last measured.
     room_for_log: u64,
+    disk_bytes: u64,
     turn: padding::Turn,
     /// When a checkpoint was last asked for because room is short.
     hurried: Instant,
@@ -257,10 +259,11 @@ impl Maintenance {
     /// Keeps what is sized in proportion to the data in proportion, and expires what nobody uses any more.
     fn tidy(&mut self) -> Result<Rest> {
         let parts = self.parts.clone();
+        self.measure_disk()?;
         if self.rounds.is_multiple_of(1 + self.space.sizes.tables / BYTES_PER_ROUND) {
             self.space.sizes = parts.engine.sizes();
             parts.replayed_bytes.store(self.space.replayed_bytes().min(parts.limits.replayed_bytes), SeqCst);
-            let wanted = settings::changing(&self.space.sizes, self.cache_bytes);
+            let wanted = settings::changing(&self.space.sizes, self.cache_bytes, self.disk_bytes);
             if self.settings != wanted {
                 parts.engine.want_settings(wanted.clone());
                 self.settings = wanted;
@@ -272,7 +275,6 @@ impl Maintenance {
         }
         self.rounds += 1;
         self.cache.fit_blocks(&parts);
-        self.room_for_log = self.measure_room_for_log()?;
         let is_short_of_room = parts.is_short_of_room.load(SeqCst);
         parts.moments.lock().is_short_of_room = is_short_of_room;
         if is_short_of_room && parts.usage.bytes() > 0 && self.hurried.elapsed() > SHORT_CHECKPOINT_EVERY {
@@ -309,7 +311,8 @@ impl Maintenance {
         let usual =
             settings::upper_bytes(Family::Rows, live, cache_bytes) + (live / 64).min(MAX_UNEVEN_BYTES);
         let slack = 2.0 - by_tables.into_iter().fold(unmerged as f64 / usual as f64, f64::max);
-        if unmerged > MIN_URGENT_BYTES { slack } else { slack.max(0.0) }
+        let least_urgent = MIN_URGENT_BYTES.min(self.disk_bytes / settings::COMPACTIONS_IN_A_DISK);
+        if unmerged > least_urgent { slack } else { slack.max(0.0) }
     }
 
     fn free_deleted(&mut self) -> Result<Rest> {

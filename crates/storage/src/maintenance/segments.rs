@@ -39,8 +39,9 @@ impl Maintenance {
     /// The space that the whole log may take, if its oldest entries are part of the history for reads at an earlier time or not.
     pub(super) fn log_bytes(&self, is_history: bool) -> u64 {
         let wanted = if is_history { u64::MAX } else { self.space.sizes.tables / 8 };
-        let kept = wanted.min(self.room_for_log).max(LEAST_LOG_BYTES).min(self.parts.limits.history_bytes);
-        kept + self.parts.replayed_bytes.load(SeqCst)
+        let replayed = self.parts.replayed_bytes.load(SeqCst);
+        let kept = wanted.min(self.room_for_log.saturating_sub(replayed)).max(LEAST_LOG_BYTES);
+        kept.min(self.parts.limits.history_bytes) + replayed
     }
 
     /// The time within which deleted data is to leave the log, if there is one. The history for reads outranks a shorter one.
@@ -86,18 +87,22 @@ impl Maintenance {
         wanted.fold(0, u64::max)
     }
 
-    /// The most that the log may take, be it for reads at an earlier time, for peers or for the backup.
-    pub(super) fn measure_room_for_log(&self) -> Result<u64> {
+    /// Notes the size of the disk, and the most that the log may take, be it for reads at an earlier time, for peers or for the backup.
+    pub(super) fn measure_disk(&mut self) -> Result<()> {
         let parts = &self.parts;
         if parts.engine.folder.is_nowhere() {
-            return Ok(0);
+            self.room_for_log = 0;
+            return Ok(());
         }
         let disk = rustix::fs::statvfs(parts.engine.folder.state()).map_err(io::Error::from)?;
         let [used, free] = [disk.f_blocks - disk.f_bfree, disk.f_bavail].map(|blocks| blocks * disk.f_frsize);
         // Each segment is an open file.
         let files = rustix::process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 8;
         let room = space::room_for_log(parts.log.segments.bytes(), used, free);
-        Ok(room.min(files.saturating_mul(MAX_SEGMENT_BYTES)))
+        self.room_for_log = room.min(files.saturating_mul(MAX_SEGMENT_BYTES));
+        // Some file systems do not say.
+        self.disk_bytes = Some(disk.f_blocks * disk.f_frsize).filter(|&bytes| bytes > 0).unwrap_or(u64::MAX);
+        Ok(())
     }
 
     /// Takes the oldest segment out of the log if that is too old, or if the log exceeds its limit by over `slack` bytes.

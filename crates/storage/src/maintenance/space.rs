@@ -6,6 +6,7 @@ use crate::Sizes;
 const MIN_REPLAYED_BYTES: u64 = 32 << 20;
 const MIN_DELETED_BYTES: u64 = 512 << 20;
 const MAX_DELETED_BYTES: u64 = 4 << 30;
+const SMALL_DISK_FREE_BYTES: u64 = 512 << 20;
 
 #[derive(Clone, Default)]
 pub struct Space {
@@ -25,10 +26,11 @@ impl Space {
     }
 }
 
-/// What a log of `log` bytes may take for a peer that is behind, on a disk with so many bytes used and free. A quarter of the disk
-/// stays free, for compactions and new data. On a disk that is fuller than that anyway, it still takes a small part of what is left.
+/// What a log of `log` bytes may take on a disk with so many bytes used and free. A quarter of the disk stays free, for compactions
+/// and new data, or a third of a small one. On a disk that is fuller than that anyway, it still takes a small part of what is left.
 pub fn room_for_log(log: u64, used: u64, free: u64) -> u64 {
-    (log + free).saturating_sub((used + free) / 4).max((log + free) / 16)
+    let size = used + free;
+    (log + free).saturating_sub((size / 4).max(SMALL_DISK_FREE_BYTES.min(size / 3))).max((log + free) / 16)
 }
 
 #[cfg(test)]
@@ -37,10 +39,13 @@ mod tests {
 
     #[test]
     fn a_log_for_peers_gives_way_as_the_data_grows() {
-        let room = |data: u64, log: u64| room_for_log(log, data + log, 4000 - data - log);
+        let room = |data: u64, log: u64| {
+            room_for_log(log << 30, (data + log) << 30, (4000 - data - log) << 30) >> 30
+        };
         assert_eq!(
             [room(2000, 0), room(2000, 1500), room(2900, 1000), room(3500, 100)],
             [1000, 1000, 100, 31]
         );
+        assert_eq!(room_for_log(0, 300 << 20, 600 << 20), 300 << 20);
     }
 }
