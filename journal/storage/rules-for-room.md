@@ -42,3 +42,6 @@ It also takes a checkpoint every 5 s, and sweeps without a pause while any table
 | A small disk keeps a quarter free | 307 MB | Too early. The log fills a disk until a quarter is free, which was the reserve itself. Its spare part now counts as free |
 | With that, and packed tables | 492 MB, and 476 beside a dark region | Writes resumed within 19 s, and nothing was lost. But nodes ran out of space and restarted: a compaction took up to 200 MB, and two ran at once |
 
+| A third is kept free, and a compaction takes a thirty-second of the disk | 383 MB, and 327 beside a dark region | Writes resumed within 21 s. One node of five still ran out, where all five had. The run with the dark region ended at the refusal, since the test asks for 350 MB |
+
+These are single runs on four cores of a busy machine. Both tests still fail ([bug 5880](../bugs/bug-5880-a-compaction-uses-up-a-small-disk.md)), so `make test` does not run them.
