@@ -44,6 +44,19 @@ A lease saves each of a stand-in's reads a barrier, which is 40 to 95 ms. It cos
 So visitors earn a lease only once their home has been away for 20 s. From then on, a group that is read again and again may also get a leader, if the cores have room, out of the budget for first reads.
 Otherwise a group that is only read, such as a table of settings, would take barriers for a whole outage. The 20 s are a guess: they are longer than a reboot and its recovery in our tests.
 
+## What it gains
+
+`quorate bench mail` ran at 150 writes a second with 5,000 users, through gateways, while each region's node was rebooted in turn, 12 s apart. `c604fd7e` and the new code ran once, side by side on a very busy machine, so only the counts mean much.
+
+| In 80 s | `c604fd7e` | With ceilings, and no leases for stand-ins |
+|---|---|---|
+| Takeovers | 5,182 | 1,534 |
+| Empty entries | 3,968 | 342 |
+| Changes of lease regions | 1,706 | 636 |
+| Reads with a barrier | 15,202 | 19,302 |
+
+The takeovers that are left come in two waves, as a node leaves and as it takes its written groups back. The empty entries all fall into the seconds of its return. The fence and the leases were not measured apart.
+
 ## The tests
 
 Each of the six rules has a script that ends in a missed write without it. `sim/src/model/ceiling.rs` checks the bound in 1.06 million states with five regions and one fault, and in 44,000 with three regions and four. It has no heirs and no successors, for which there are only the argument and the simulator.
