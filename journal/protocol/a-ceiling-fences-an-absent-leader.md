@@ -57,6 +57,30 @@ Otherwise a group that is only read, such as a table of settings, would take bar
 
 The takeovers that are left come in two waves, as a node leaves and as it takes its written groups back. The empty entries all fall into the seconds of its return. The fence and the leases were not measured apart.
 
+### Near saturation
+
+`c604fd7e` and `98bc9359` alternated three times on a quiet machine, with four clusters side by side and one core for each region. `98bc9359` also [withholds leases from late peers](a-late-peer-gets-no-lease.md), and we did not measure the two apart.
+We did not search for the saturation. At 3,120 writes a second, half of the runs were in trouble before any fault, so 2,470 is at least four fifths of it. No answer was wrong.
+
+| Three runs each | `c604fd7e` | `98bc9359` |
+|---|---|---|
+| **A minute of reboots** at 2,470 writes a second, with 60,000 users: failed operations | 49,141; 49,202; 40,447 | 1,459; 18,064; 16,823 |
+| Failed calls | 263,076; 253,687; 198,827 | 18,915; 101,420; 109,567 |
+| Takeovers | 84,134; 84,074; 77,248 | 24,320; 28,276; 25,946 |
+| Empty entries | 92,320; 89,592; 83,542 | 18,250; 42,054; 30,932 |
+| Failed operations at 3,120 writes a second | 291,470; 148,911; 166,264 | 53,451; 73,161; 74,265 |
+| **A node is dead for 16 s** at 2,470 writes a second, with 120,000 users: failed calls | 12,304; 8,702; 671 | 0; 358; 66 |
+| Write p99, ms | failed; failed; 1,831 | 697; 1,165; 829 |
+| Read p99, ms | 1,202; 1,004; 453 | 247; 432; 282 |
+| Failed calls in the 16 s after its return | 3,432; 2,264; 603 | 60; 1,859; 896 |
+| Write p99 then, ms | 2,253; 3,305; 1,559 | 1,368; 2,257; 1,989 |
+| Empty entries in all | 19,152; 17,780; 16,922 | 24; 60; 12 |
+| Failed operations at 3,120 writes a second, dead and back | 21,710; 17,034; 1,976 | 1,039; 5,726; 5,644 |
+
+**So the fence all but ends the empty entries beside a dead node, and the aim of no failed call is still missed.** The node's return is no better than the noise. In the reboots, a fifth to a half of the empty entries remain.
+We have not traced those. A reboot changes the table, so a transaction's read that has taken its group over needs a fence until the old ballots are void, and a saturated cluster may not get there before the next reboot.
+A shard's fence that takes over 1.5 s is also given up for single groups, which adds to the load that has delayed it.
+
 ## The tests
 
 Each of the six rules has a script that ends in a missed write without it. `sim/src/model/ceiling.rs` checks the bound in 1.06 million states with five regions and one fault, and in 44,000 with three regions and four. It has no heirs and no successors, for which there are only the argument and the simulator.

@@ -29,3 +29,4 @@ One is left, for a peer whose grants this rule is already withholding.
 A single region behind narrow links used to keep its lease, and now takes barriers while its queue is 250 ms longer than the others'. If it also leads its groups, no write gains from that. Grants belong to links, so they cannot tell.
 
 In the script `leases/a_peer_that_is_later_than_the_majority_gets_no_lease`, a write beside a region that is 900 ms late takes 70 ms.
+On real nodes near saturation, the write p99 after a return was 1,368, 2,257 and 1,989 ms, against 2,253, 3,305 and 1,559 before. Those ranges overlap, and [the same runs](a-ceiling-fences-an-absent-leader.md#near-saturation) had other changes too, so no gain is shown there.
