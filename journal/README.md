@@ -39,7 +39,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A penalty that never ended](protocol/a-penalty-that-never-ended.md). A healthy reader that never got its lease back.
 - [A reserve for times that are closed early](protocol/a-reserve-for-early-times.md)
 - [A stand-in keeps nothing](protocol/a-stand-in-keeps-nothing.md). A write counts for its client's region, whichever region serves it.
-- [An offset between versions and the time (not built)](protocol/an-offset-for-versions.md)
+- [An offset between versions and the time](protocol/an-offset-for-versions.md)
 - [Closed times as built](protocol/closed-times-as-built.md). The rule that came of the design and its review, and where it differs from both.
 - [Closed times](protocol/closed-times.md). A design for versions that follow the serial order, and for times that are read only once they are closed.
 - [Catching up without hurting clients](protocol/coming-back.md). Catching up millions of groups without hurting clients.
@@ -75,6 +75,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A disk that is proved old counts as lost](membership/a-disk-that-is-proved-old.md). Three disks that had lost synced writes recovered without a warning.
 - [A move is not a lost disk, and the map must not wait for itself](membership/a-move-is-not-a-lost-disk.md). Two ways in which a move stopped shards for good.
 - [A reboot beside dark regions](membership/a-reboot-beside-dark-regions.md). A planned reboot needs no operator. After a power cut, no default can spare one without giving up a promise.
+- [A region rebuilds a lost disk](membership/a-region-rebuilds-a-lost-disk.md). An empty node copies from all its peers, with zstd. If it is still slow, it counts as absent, and its neighbours share the work.
 - [A volume's name](membership/a-volumes-name.md). An image counts as a lost disk if it is on a volume of another world-wide name.
 - [An address is not an identity](membership/an-address-is-not-an-identity.md). Nodes that move, copies of nodes, and retired nodes.
 - [Only an operator creates a cluster](membership/creating-a-cluster.md). Why only an operator creates a cluster, and why a wiped founder cannot vote.
@@ -99,10 +100,12 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Every path that answers or checks a read](transactions/every-path-of-a-read.md). Which function proves each answer current, confirmed and free of locks.
 - [Knowing that an answer was read](transactions/knowing-that-an-answer-was-read.md)
 - [Libraries that repeat commits use a gateway](transactions/libraries-that-repeat-commits-use-a-gateway.md). A node refuses the commits that their library may send twice, unless an operator allows them.
+- [A node has one commit function](transactions/one-commit-function.md). The same steps for a gateway, a direct caller and a commit without an id.
 - [Provisional reads](transactions/provisional-reads.md). A transaction may read what has only been proposed, and the log checks the bytes that it saw.
 - [Queues](transactions/queues.md). A message waits in its sender's outbox, anybody may deliver it, and the receiver's mark makes that happen once.
 - [Reads at an earlier time](transactions/read-time.md). A `read_time` executes logged entries over a kept checkpoint, so that a write stores nothing for it.
 - [A group's rows, and indexes that hold the entity](transactions/rows-and-covering-indexes.md). A group's rows, and a listing in one scan.
+- [The busiest group of a transaction decides it, and takes no lock](transactions/the-busiest-group-decides.md). A shared calendar takes bookings that each also write a guest's group (bug 6051).
 - [The replies of one read show all of a transaction or none](transactions/the-replies-of-one-read.md)
 - [A transaction is compressed once, where it is made](transactions/transactions-are-compressed.md). What a write costs the WAN.
 - [A transaction lives at one node, and the log has the last word](transactions/transactions-at-home.md). Answers that are safe for clients which resend and retry.
@@ -112,6 +115,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 
 ## Storage
 
+- [A backup of two bases](storage/a-backup-of-two-bases.md). A shard is copied once in each retention period, with zstd. Bases that leave out unchanged mailboxes would save nothing more.
 - [A backup's time](storage/a-backups-time.md). A backup's end is a closed version. It goes back with a clock that is put right, unless writes have used the wrong date.
 - [A bad block costs what it held](storage/a-bad-block-costs-what-it-held.md). Getting a bad block out of RocksDB without bringing back deleted rows, and the scrubber.
 - [A check of a disk reads no cache](storage/a-check-reads-no-cache.md)
@@ -126,13 +130,17 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Indexes that carry search and quotas (bugs 1351, 1352, 1353 and 1355)](storage/indexes-for-search-and-quotas.md). Outsized entities, several equalities, and sums that read only an index.
 - [Limits follow the memory](storage/limits-follow-the-memory.md). What grows in a small node under overload, and what it costs to bound that.
 - [Packages](storage/packages.md). One binary in a wheel, an archive and a Debian package, with hardware checksums in any build.
+- [Packed tables](storage/packed-tables.md)
 - [Queries without an ancestor](storage/queries-without-an-ancestor.md). Indexes in memory that only name groups, and batches that compare instead of keeping a state.
+- [Rules for room](storage/rules-for-room.md). Each node records in the map how full its disk is. A shard refuses commits that add data once its replicas with room are no majority.
 - [The storage engine, and what its settings are worth](storage/storage-engine.md). Why RocksDB, and how little its settings are worth.
 - [The backup's secrets](storage/the-backups-secrets.md). Each node has the key and the credentials in files of its own. The map has only the URL and the key's fingerprint.
 - [The cache gives way](storage/the-cache-gives-way.md). Half of an overloaded node's memory was the allocator's, so the node now watches what it really takes.
+- [The log is kept by age](storage/the-log-by-age.md). It has all of `history_s` while the disk has room, and an idle node fills its segments with zeros so that they can expire.
 - [The log waits for its peers](storage/the-log-waits-for-its-peers.md). The log is kept for as long as a peer is away or behind, and the disk has room.
 - [The log waits for the backup](storage/the-log-waits-for-the-backup.md). A backup that lags counts as a peer that is away. Each node reads the tally by itself, and holds its log from a position.
 - [The store in its steady state](storage/the-steady-state.md). Why a write cost more with every minute, and how much of that is left.
+- [One sweep converts, bounds garbage and erases](storage/the-sweep.md)
 - [What an apply costs](storage/what-an-apply-costs.md). Execute once, keep undo steps in the record, and ask RocksDB less. It gained a fifth, and we had hoped for half.
 
 ## The network and the client port
@@ -154,6 +162,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Metrics and the console](network/metrics-and-console.md). What is measured, and what a request pays for it.
 - [Our own HTTP/2](network/our-own-http2.md). The `h2` crate took a third of a gateway's CPU, and what replacing it gained.
 - [How a gateway routes by health](network/routing-by-health.md). Pings, and not the time of calls, tell a gateway which nodes to avoid.
+- [Send only on credit](network/send-only-on-credit.md). Each link has a window, which its pings measure. A silence tells a longer path from a narrow one (bugs 2700 and 6104).
 - [The wire between a gateway and a node](network/the-gateways-wire.md). Frames of our own reach the worker that owns a group, which gRPC cannot.
 - [The port has crates of its own](network/the-port-has-crates-of-its-own.md)
 - [A list of tokens is trusted only while a majority confirms it](network/tokens-need-a-lease.md). Three ways in which a revoked token lived on, and the one rule that ends them.
@@ -172,21 +181,25 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A warm read is a plain function](speed/a-warm-read-is-a-plain-function.md). A read that need not wait does without futures, whose copies topped its profile.
 - [The baseline](speed/baseline.md). The first full run, which later figures are compared with.
 - [Beside etcd and Cassandra](speed/beside-etcd-and-cassandra.md). The last whole run of the comparison, on code without gateways.
+- [Calls and votes share packets](speed/calls-and-votes-share-packets.md). Under load, a gateway's calls for one node take one link, and links write at most once in a beat (bug 6150).
 - [Commits give way first](speed/commits-give-way-first.md). What a cluster does with twice the load that its cores carry, and with the backlog afterwards.
 - [Counting the steps of a write](speed/counting-the-steps-of-a-write.md). Which steps could still be dropped, and what each gave.
 - [Every millisecond of a transaction](speed/every-millisecond-of-a-transaction.md). Nothing waits for a window at a node that has time.
 - [Every read has a budget, and every project a share](speed/expensive-reads.md). Budgets for reads, and what one project may take of a node.
 - [Fair queues in place of shares](speed/fair-queues-in-place-of-shares.md). No project has a fixed share any more. The one that has used least goes next, and nothing is refused while a thread is free.
 - [Fifteen servers](speed/fifteen-servers.md). A twelfth of the peak, with its faults.
+- [Finding the cause of slow calls](speed/finding-the-cause-of-slow-calls.md). A trace that follows each call, and a ledger of fixed size, in place of labels on metrics.
 - [Five servers through gateways](speed/five-servers-through-gateways.md). What limits five real machines, now that one machine carries 7,000 writes a second?
 - [Large commits, long queries and HTTP/1.1, beside c64d4c4](speed/large-calls-and-http-1.md). Whether rebuilding the ordinary calls had slowed the others.
 - [Large requests give way, before they are read](speed/large-requests-give-way.md). A flood of megabytes took small writes down with it.
 - [Many partitions](speed/many-partitions.md). Why three nodes a region with eight partitions cost twice as much, and two designs that did not help.
 - [One admission control](speed/one-admission-control.md). One table in place of eleven limiters, and a backlog that prolonged an overload.
+- [One queue that admits by deadline](speed/one-queue-that-admits-by-deadline.md). A call waits if it will start in time, and is otherwise refused at once. A queue that keeps refusing gets short, and retries go last.
 - [One thread until it is busy, and a beat while CPU is short](speed/one-thread-until-it-is-busy.md). Waking fewer threads.
 - [Overload](speed/overload.md). The first design of admission, partly replaced.
 - [Partitions that fold](speed/partitions-that-fold.md). A node uses only as many workers as its load needs, and their partitions share packets.
 - [Patching a listing](speed/patching-a-listing.md). After a write, a cached query runs again over only its old results and the changed rows.
+- [Refusals keep their type, and a worker reports once](speed/refusals-keep-their-type.md). A failure's cause travels inside its status, and one function makes the report of a worker's load.
 - [Requests and entities are checked without being decoded](speed/requests-are-not-decoded.md). Checking and editing protobuf in its encoded form, with a quarter of the allocations.
 - [Results at 00a692ba, beside c64d4c4, etcd and MongoDB](speed/results-at-00a692ba.md). Three alternating rounds of plain release builds.
 - [Results at 1380228e, beside older versions, MongoDB and etcd](speed/results-at-1380228e.md). The runs behind the manual's one table.

@@ -783,6 +783,8 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 5733: an erasure in the wrong project looks like a success](bug-5733-an-erasure-in-the-wrong-project-looks-like-a-success.md)
 - [Bug 5760: a cached copy counts as lost while memory is full](bug-5760-a-cached-copy-counts-as-lost-while-memory-is-full.md)
 - [Bug 5766: two segments of the vote log have one start](bug-5766-two-segments-of-the-log-have-one-start.md)
+- [Bug 5841: an unfinished blob file stays for ever](bug-5841-an-unfinished-blob-file-stays.md)
+- [Bug 5880: a compaction uses up a small disk](bug-5880-a-compaction-uses-up-a-small-disk.md)
 - [Bug 6000: an export has a debit without its queued credit](bug-6000-an-export-has-a-debit-without-its-queued-credit.md)
 - [Bugs 6002 and 6006: a demo and a node overwrite a user's files](bug-6002-a-demo-and-a-node-overwrite-a-users-files.md)
 - [Bug 6003: a restore puts mail back without its bytes](bug-6003-a-restore-puts-mail-back-without-its-bytes.md)
@@ -792,6 +794,8 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 6052: a deleted user's keys can be listed](bug-6052-a-deleted-users-keys-can-be-listed.md)
 - [Bug 6053: emptying the trash makes every device begin again](bug-6053-emptying-the-trash-makes-devices-begin-again.md)
 - [Bug 6100: a gateway that falls behind stays down](bug-6100-a-gateway-that-falls-behind-stays-down.md)
+- [Bug 6104: a narrow link before a gateway carries only expired calls](bug-6104-a-narrow-link-before-a-gateway-carries-nothing.md)
+- [Bug 6150: each call of a large cluster has its own packets](bug-6150-each-call-of-a-large-cluster-has-its-own-packets.md)
 - [Bug 6400: a retry applies a transaction twice](bug-6400-a-retry-applies-a-transaction-twice.md)
 - [Bug 6401: a later batch leaves Ruby's transaction](bug-6401-a-later-batch-leaves-rubys-transaction.md)
 - [Bug 6402: a restore begins again after the store throttles](bug-6402-a-restore-begins-again-after-the-store-throttles.md)

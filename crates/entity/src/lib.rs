@@ -60,6 +60,7 @@ mod lookup;
 mod mask;
 mod message;
 mod meter;
+mod offsets;
 mod ordered;
 mod packed_list;
 mod query;
@@ -96,10 +97,14 @@ pub use layout::{
 pub use limits::MAX_ENCODED_ENTITY_BYTES;
 pub use message::wire::put_bytes;
 pub use meter::{Meter, Pauses, Signal, Stopped};
-pub use query::{Batch, Continuation, CursorNote, Explain, Habits, Overlap, Rest, global, with_metrics};
+pub use offsets::Offsets;
+pub use query::{
+    Batch, Continuation, CursorNote, Explain, Habits, Outline, Overlap, Rest, global, with_metrics,
+};
 pub use queue::{Backlog, OutboxPage, Parcel, Position};
 pub use read::{
-    Period, Read, Reply, Unanswered, compare_evaluations, evaluate_once, read, read_metered, shared_of,
+    Bustle, Period, Read, Reply, Unanswered, compare_evaluations, evaluate_once, read, read_metered,
+    shared_of,
 };
 pub use read_set::ReadSet;
 pub use restored::{founding_head, is_of_queue, version_of};
@@ -108,7 +113,7 @@ pub use stored::{keys_of, root_of};
 pub use validate::validate_row;
 pub use value::timestamp;
 pub use write::{
-    Applied, Commit, Committed, Dealing, Fingerprint, Format, Holder, Intent, Mutation, NEEDS_UPGRADE,
-    NOT_EMPTY, Observer, Outcome, Overlay, Record, Window, apply, apply_observed, dealing, erased_at,
-    is_sealed, later_format, proposed_entities, seal, shared_version, unseal,
+    Applied, Commit, Committed, Dealing, Fingerprint, Finish, Format, Holder, Intent, Mutation,
+    NEEDS_UPGRADE, NOT_EMPTY, Observer, Outcome, Overlay, Record, Window, apply, apply_observed, dealing,
+    erased_at, is_sealed, later_format, proposed_entities, seal, shared_version, unseal,
 };

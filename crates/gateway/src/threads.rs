@@ -18,7 +18,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use crate::port::Gateway;
 
-const MEASURE_EVERY: Duration = Duration::from_millis(250);
+pub const MEASURE_EVERY: Duration = Duration::from_millis(250);
 /// A thread that is busy for more than this share of the time gets no new connections. If all are, another starts.
 const HAS_ROOM: f64 = 0.65;
 /// One that is busier than this gives connections away.
@@ -73,6 +73,7 @@ impl Threads {
         mut arriving: UnboundedReceiver<Accepted>,
     ) {
         spawn_local(quorate_turn::attention::keep_watch());
+        spawn_local(quorate_turn::pulse::keep());
         let (mut connections, mut tick) = (JoinSet::new(), interval(MEASURE_EVERY));
         tick.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut last, mut unready, mut busy) = ((Instant::now(), thread_time()), Instant::now(), 0.0);
@@ -84,7 +85,7 @@ impl Threads {
                     let (then, worked) = std::mem::replace(&mut last, (Instant::now(), thread_time()));
                     let elapsed = (last.0 - then).max(MEASURE_EVERY);
                     busy = (busy + (last.1 - worked).div_duration_f64(elapsed)) / 2.0;
-                    gateway.pace.adjust(elapsed, busy);
+                    gateway.pace.adjust(&gateway.cluster, elapsed, busy);
                     quorate_port::metrics::flush();
                     if gateway.cluster.readiness().is_err() {
                         unready = last.0;

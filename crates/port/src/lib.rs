@@ -19,6 +19,7 @@ mod inflate;
 mod limits;
 mod listener;
 pub mod metrics;
+pub mod observed;
 pub mod rest;
 mod sequels;
 pub mod tasks;

@@ -14,6 +14,7 @@ use quorate_protocol::Tenant;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::spawn_local;
 use tokio_util::task::AbortOnDropHandle;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 static REFUSALS: LazyLock<IntCounterVec> = LazyLock::new(|| {
     let help = "Requests that admission control has refused, by the class and the limit that refused them.";
@@ -161,10 +162,21 @@ impl Admission {
             (Decision::Admitted(grant), _) => Ok(Permit { cell: cell.clone(), grant: Some(grant) }),
             (Decision::Rejected(rejected), _) => Err(count_refusal(rejected)),
             (Decision::Queued, answer) => {
+                let _queued = quorate_trace::wait(quorate_trace::Wait::Queue);
                 let answer = answer.expect("a queued request has a waiter").await;
                 answer.expect("every waiter is answered").map_err(count_refusal)
             }
         }
+    }
+
+    /// Takes note that a call has failed in a way that may bring it back, if that may be because work is being shed.
+    pub fn note_refused(&self, tenant: Tenant, call: &[u8]) {
+        self.own.controller.lock().note_refused(Instant::now(), || xxh3_64_with_seed(call, tenant.0));
+    }
+
+    /// Whether a call with these bytes has just been refused, and has not come back since.
+    pub fn is_retry(&self, tenant: Tenant, call: &[u8]) -> bool {
+        self.own.controller.lock().is_retry(|| xxh3_64_with_seed(call, tenant.0))
     }
 
     /// A permit, if the work may start at once. Not getting one is no refusal.
@@ -214,5 +226,7 @@ impl Admission {
 /// A client's call runs in its connection's task, which can wait for seconds if the connection is in one of the slow
 /// classes. Work that takes a permit of the whole node must not keep it meanwhile, so it goes through here.
 pub async fn in_own_task<T: 'static>(work: impl Future<Output = T> + 'static) -> T {
-    AbortOnDropHandle::new(spawn_local(work)).await.expect("only its handle can end the task")
+    AbortOnDropHandle::new(spawn_local(quorate_trace::inherit()(work)))
+        .await
+        .expect("only its handle can end the task")
 }

@@ -11,6 +11,7 @@ mod forward;
 mod gateway;
 mod given_up;
 mod global;
+mod home;
 mod ids;
 mod indexes;
 mod lifecycle;
@@ -46,7 +47,7 @@ use quorate_protocol::Tenant;
 use quorate_txn::Issuer;
 use quorate_worker::{PerWorker, Permit, in_own_task, uptime};
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tonic::Status;
+use tonic::{Code, Status};
 
 use crate::auth::{Access, Keeper, Pass};
 use crate::metrics::Stopwatch;
@@ -187,11 +188,13 @@ impl Datastore {
         deadline: Instant,
     ) -> Result<Message, Status> {
         let (watch, admission) = (Stopwatch::start(method.into()), self.router.worker().admission());
+        let mut may_return = None;
         let answer = async {
             let Envelope { project, ends_a_transaction } = Envelope::of(method, &bytes)?;
             // Nobody may use the turns of a project that is not theirs.
             pass.map_or(Ok(()), |pass| pass.grant.check(Access::Read, Some(project)))?;
             let tenant = tenant_of(project.as_bytes());
+            quorate_trace::ledger::note_project(tenant, project);
             // Under overload many calls only wait and are refused, so none is decoded before it is admitted.
             let holds = TASK_BYTES + bytes.len().min(LARGE_CALL_BYTES);
             let request = Request::new(Class::Call, tenant).holding(holds).costing(1);
@@ -204,6 +207,15 @@ impl Datastore {
             let caller = caller.waiting_until(deadline);
             let end = if has_no_id { library.end_without_id(end) } else { end };
             let deadline = if method.reads() { deadline } else { end };
+            // A plain read is cheap, and its bytes do not tell its retry from another client's new read.
+            let leads_to_a_commit = !ends_a_transaction && (method.writes() || caller.errand().is_some());
+            if leads_to_a_commit && bytes.len() <= LARGE_CALL_BYTES {
+                may_return = Some((tenant, bytes.clone()));
+                if admission.is_retry(tenant, &bytes) {
+                    let retry = Request::new(Class::Commit, tenant).passing().with(Priority::Retry).by(end);
+                    Box::pin(admission.admit(retry)).await.map_err(|why| refusal(&self.router, why))?;
+                }
+            }
             let reserved = is_rollback.then(|| self.places_for_rollbacks.try_acquire().ok()).flatten();
             let (_reserved, permit) = match reserved {
                 Some(_) => (reserved, None),
@@ -229,7 +241,13 @@ impl Datastore {
                 () = self.node.end_of_drain() => Err(errors::stopped_in_doubt(library)),
             }
         };
-        watch.stop(answer.await)
+        let answer = answer.await;
+        if let Some((tenant, bytes)) = may_return
+            && answer.as_ref().is_err_and(|why| why.code() == Code::Unavailable)
+        {
+            admission.note_refused(tenant, &bytes);
+        }
+        watch.stop(answer)
     }
 
     /// What waits here is small, and is charged to its connection.
@@ -397,7 +415,7 @@ impl Call<'_> {
     /// The time to stamp a transaction with. It is the last step before anything is sent to a log, so it
     /// also checks the caller's token again.
     async fn stamp(&self) -> Result<u64, Status> {
-        let stamp = self.node.confirmed_stamp(self.deadline).await.map_err(failed_harmlessly)?;
+        let stamp = self.node.stamp_to_use(self.deadline).await.map_err(failed_harmlessly)?;
         if let Some(pass) = self.pass {
             pass.confirm(self.deadline).await?;
         }

@@ -3,8 +3,9 @@
 //! `seeds` finds the nodes, whose `identity` must be that of one cluster.
 //! `upkeep` keeps a `link` to some of each one's workers, and pings them. That gives each `peer` a
 //! grade of `health`, and its `shares` of the groups. `search` takes a call to the best of its group's replicas,
-//! and to others if that one fails.
+//! and to others if that one fails. It sends only what each link's `window` allows, and under load on `beats`.
 
+mod beats;
 mod dial;
 mod health;
 mod hedging;
@@ -19,11 +20,13 @@ mod shown;
 mod tests;
 mod upkeep;
 mod watch;
+mod window;
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use quorate_call::wire::Chart;
 use quorate_protocol::{GroupId, Instant, NodeId, Partition, RegionId};
@@ -47,6 +50,7 @@ pub struct Cluster {
     seeds: Vec<String>,
     region_name: Option<String>,
     wan_proxy: Option<SocketAddr>,
+    pub longest_beat: Duration,
     /// A random number. It spreads the links that many gateways keep for watching, over nodes and over workers.
     lot: usize,
     served: Arc<Served>,
@@ -70,8 +74,8 @@ struct Known {
     shares: RefCell<FxHashMap<Holders, Shares>>,
     /// Whether a queue stands before all nodes of other regions.
     is_way_abroad_full: Cell<bool>,
-    /// Whether most nodes of most regions have just been late. The cause is then likely to be on the gateway's own side.
-    are_most_late: Cell<bool>,
+    /// For each region, the shortest round trip that any of its nodes has had.
+    distances: RefCell<Vec<Duration>>,
     /// The running time that was last heard, and when it was asked for.
     running_time: Cell<Option<(u64, Instant)>>,
     /// Why the seeds have not answered, until one has.
@@ -103,6 +107,7 @@ impl Cluster {
             seeds,
             region_name,
             wan_proxy,
+            longest_beat: Duration::from_millis(options.beat_ms),
             lot: rand::random::<u16>().into(),
             served: Served::new(list, &options.nodes).into(),
             shown: Arc::default(),
@@ -119,13 +124,14 @@ impl Cluster {
         );
         let (dialer, region_name, served, shown) =
             (self.dialer.clone(), self.region_name.clone(), self.served.clone(), self.shown.clone());
-        let Cluster { wan_proxy, lot, .. } = *self;
+        let Cluster { wan_proxy, longest_beat, lot, .. } = *self;
         move || {
             Rc::new(Cluster {
                 dialer,
                 seeds,
                 region_name,
                 wan_proxy,
+                longest_beat,
                 lot,
                 served,
                 shown,

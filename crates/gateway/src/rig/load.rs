@@ -1,6 +1,6 @@
 //! Clients that make calls at random times, however slow the answers are, and the record of what they are told.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
 use std::rc::Rc;
@@ -30,6 +30,8 @@ pub struct Record {
     calls: RefCell<Vec<Call>>,
     /// A hash of who has answered each call, and when.
     trace: RefCell<DefaultHasher>,
+    /// Clients try no call again, as most of Google's do not with a commit.
+    pub are_failures_final: Cell<bool>,
 }
 
 struct Call {
@@ -55,6 +57,8 @@ pub struct Summary {
     pub done_per_second: f64,
     pub done_abroad: usize,
     pub failed: usize,
+    /// Those among them that have been sent.
+    pub in_doubt: usize,
     /// The median and the 99th percentile of the reads that were done, in milliseconds.
     pub reads: [u128; 2],
 }
@@ -104,6 +108,7 @@ impl Record {
             done_per_second: done as f64 / since.elapsed().as_secs_f64(),
             done_abroad: count(|told| matches!(told, Told::Done { is_abroad: true, .. })),
             failed: ended.len() - done,
+            in_doubt: count(|told| told == Told::InDoubt),
             reads: [50, 99].map(|it| reads.get(reads.len() * it / 100).copied().unwrap_or(u128::MAX)),
         }
     }
@@ -140,6 +145,7 @@ impl Rig {
         spawn_local(async move {
             while began.elapsed() < PATIENCE
                 && !matches!(rig.call(gateway, group, is_commit).await, Told::Done { .. })
+                && !rig.record.are_failures_final.get()
             {
                 sleep(Duration::from_millis(random_range(PAUSES))).await;
             }
@@ -156,7 +162,7 @@ impl Rig {
     }
 
     async fn call(&self, gateway: usize, group: GroupId, is_commit: bool) -> Told {
-        let (Record { calls, trace }, began) = (&*self.record, Instant::now());
+        let (Record { calls, trace, .. }, began) = (&*self.record, Instant::now());
         let number = calls.borrow().len();
         calls.borrow_mut().push(Call { gateway, is_commit, began, end: None, effects: None });
         let (method, bytes, limit) = match is_commit {
@@ -183,6 +189,7 @@ impl Rig {
             },
             Err(error) => unless_done(error.may_take_effect()),
         };
+        through.pace.note_call(began.elapsed());
         calls.borrow_mut()[number].end = Some((Instant::now(), told));
         (number, told, quorate_transport::uptime().0).hash(&mut *trace.borrow_mut());
         told

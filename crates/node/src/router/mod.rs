@@ -73,6 +73,11 @@ impl Router {
         }
     }
 
+    /// How the cluster's versions stand to the time.
+    pub fn offsets(&self) -> impl std::ops::Deref<Target = Arc<quorate_entity::Offsets>> + use<> {
+        self.replicas().directory.offsets()
+    }
+
     pub(crate) fn start(
         worker: Rc<Worker>,
         config: Arc<Config>,
@@ -186,6 +191,7 @@ impl Router {
     ) -> Option<Bytes> {
         self.replicas().directory.member(to)?;
         let (size, question) = (question.len(), WorkerRequest::Transaction(question));
+        let _waiting = quorate_trace::wait(quorate_trace::Wait::Peer);
         let asking = self.replicas().client.call_until(to, &question, size, expires);
         let answer: Result<Bytes, AttemptError> =
             tokio::time::timeout(expires.since(uptime()), asking).await.ok()?.ok()?;
