@@ -231,6 +231,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A quick loop](testing/a-quick-loop.md). Why the tests run under nextest, and why some keep their data in memory.
 - [A review by applications](testing/a-review-by-applications.md). Other libraries' suites found no fault. Random orders of reads, and writers in the background, did.
 - [A rig in virtual time](testing/a-rig-in-virtual-time.md). The gateway's routing runs unchanged against 180 stand-in nodes, in one thread, and a seed replays exactly.
+- [Admission, credit and `top`](testing/admission-credit-and-top.md). An independent test read fair queueing, a gateway's credit and `quorate top`, tried the tokens, and judged the tests that had been changed.
 - [An independent record of closed times](testing/an-independent-record-of-closed-times.md)
 - [An independent record of the first fixes](testing/an-independent-record-of-the-first-fixes.md)
 - [An independent record of version 12](testing/an-independent-record-of-version-12.md)

@@ -200,26 +200,26 @@ async fn no_call_is_refused_for_a_token_that_was_replaced_before_it_was_revoked(
     assert!(!reading.is_finished(), "a call was refused");
 }
 
-/// Bug 3124. The project's burst covers about 2,700 groups.
+/// Bugs 3064 and 3124. A fixed share used to hold such a project back after about 2,700 groups.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_gateways_wide_commits_wait_for_their_projects_share() {
+async fn a_gateways_wide_commits_and_a_quiet_neighbour_are_both_served_without_a_share() {
     let rig = three_regions(|_| {}).await;
     let flags = format!("--nodes {} --region us-east", rig.node(UsEast).endpoint);
     let (_gateway, endpoint) = start_ready(rig.demo.dir(), &flags).await;
-    let wide = || Vec::from_iter((1..=510).map(|it| set("Tally", it, 1)));
-    let is_held_back = async || {
-        for node in &rig.nodes {
-            let of_a_neighbour = pb::LookupRequest { project_id: "other".into(), ..Default::default() };
-            _ = connect(&node.endpoint).lookup(of_a_neighbour).await;
-        }
-        let mut request = outside_a_transaction(wide());
-        request.set_timeout(Duration::from_secs(2));
-        connect(&endpoint).commit(request).await.is_err_and(|it| it.message().contains("bulk_write"))
+    let commit = async |project: &str, groups, count| {
+        let mut request =
+            outside_a_transaction(Vec::from_iter((1..=groups).map(|it| set("Tally", it, count))));
+        request.get_mut().project_id = project.into();
+        let answer = connect(&endpoint).commit(request).await;
+        let why = answer.as_ref().err().map_or("", |it| it.message());
+        assert!(!why.contains("bulk_write") && !why.contains("/quota"), "{why}");
+        answer
     };
-    let is_any_held_back =
-        async || futures_util::future::join_all([(); 4].map(|()| is_held_back())).await.contains(&true);
-    eventually("the share is used up", is_any_held_back).await;
-    insist(async || connect(&endpoint).commit(outside_a_transaction(wide())).await).await;
+    for count in 1..=4 {
+        let wide = [(); 4].map(|()| insist(async || commit("test", 510, count).await));
+        tokio::join!(futures_util::future::join_all(wide), insist(async || commit("other", 1, count).await));
+    }
+    assert_eq!(insist(async || Client::new(&endpoint).count(510).await).await, 4);
 }
 
 /// Bug 3504.
