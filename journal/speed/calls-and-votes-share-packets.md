@@ -26,7 +26,22 @@ Neither is enough alone. One link costs 4% more CPU at a node of three workers, 
 **What lost, by reasoning.** The first call of each beat could choose the link, so that more calls meet their own worker. But commits would then be answered on links that carry nothing else, each in a packet of its own.
 Changing the link every second would spread the work of passing calls on, but no better than a random choice does.
 
-**In the rig,** a gateway with 33,000 calls a second to 36 nodes of three workers takes 0.74 packets for a call, and a read takes 4 ms. At 3,000 calls a second there is no beat, and a call takes 2.19 packets. The built version has not yet been counted or timed on real sockets, so the cost in latency is an estimate: about 3 ms for a read, and 10 for a write.
+**In the rig,** a gateway with 33,000 calls a second to 36 nodes of three workers takes 0.74 packets for a call, and a read takes 4 ms. At 3,000 calls a second there is no beat, and a call takes 2.19 packets.
+
+**On real sockets,** `c604fd7e` and `a57b702a` ran in turn, three times each, on a machine of 32 AMD EPYC cores that ran nothing else. The three loads ran side by side, on cores of their own. No answer was wrong.
+
+| | | `c604fd7e` | `a57b702a` |
+|---|---|---|---|
+| Only the calls' beat: one gateway, and eight nodes of three workers with 900 calls a second each | Segments an operation on client ports | 1.67, 1.81, 1.83 | **0.63, 0.63, 0.62** |
+| | Write p50, ms | 85, 81, 81 | 93, 93, 93 |
+| | Home read p50 | 4.5, 3.7, 3.7 | 8.5, 8.6, 8.5 |
+| | µs an operation in our processes | 308, 316, 322 | 305, 308, 307 |
+| The votes' beat: five nodes with 6,900 writes a second, on 18 full cores | Segments an operation between peers | 0.13, 0.19, 0.21 | 0.10, 0.09, 0.11 |
+| | Write p50 | 543, 293, 220 | 234, 237, 183 |
+| No beat: 1,000 writes a second, on four nearly full cores | Write p50 | 207, 120, 120 | 116, 106, 108 |
+
+The calls' beat costs a write 12 ms, where we had expected 6. Timers and batch windows probably stretch a beat of 3 ms to over 4. The votes' beat should add about 5 ms, but those cores were too full to show it, and full workers share packets anyway.
+So a write at the peak may take 17 ms longer, which misses the aim of 15. A beat of 2 ms was not tried. As expected, loopback shows hardly any saving of CPU.
 
 **What is left.** With 1,000 machines, a gateway and a node exchange 160 calls a second, and no beat of a few milliseconds joins many. That needs a hop within the region, or each user's calls at one gateway. Neither is built.
 A worker that stops while another's link carries its calls is noticed after up to 400 ms, where it was 140.
