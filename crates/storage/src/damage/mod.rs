@@ -71,6 +71,8 @@ struct Reports {
     gaps: BTreeSet<TableGap>,
     /// A compaction could not read a blob that it was to move. RocksDB does not say which.
     has_bad_blob: bool,
+    /// The scrubber has taken reports of tables that it has not replaced yet.
+    is_table_left: bool,
 }
 
 /// A gap whose groups have all been marked as damaged, durably.
@@ -105,6 +107,12 @@ impl Findings {
     pub fn report_table(&self, why: &str) {
         let name = why.split_once(".sst").and_then(|(before, _)| before.rsplit('/').next());
         self.report(|reports| reports.tables.extend(name.and_then(|number| number.parse::<u64>().ok())));
+    }
+
+    /// Whether a table is known to be bad, and is still in use. Any of its groups may yet be marked for that.
+    fn has_bad_table(&self) -> bool {
+        let reports = self.reports.lock();
+        reports.is_table_left || !reports.tables.is_empty() || !reports.gaps.is_empty()
     }
 
     fn report(&self, add: impl FnOnce(&mut Reports)) {

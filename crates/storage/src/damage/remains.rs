@@ -2,6 +2,7 @@
 
 use std::ops::{ControlFlow, Range};
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use quorate_entity::{GivenUp, Rows, is_entity};
 use quorate_protocol::{Digest, GroupId, Page, Slot};
@@ -15,6 +16,8 @@ use crate::{Error, Reach, Result, Store, View, diverged, transfer};
 
 /// No row has a longer key.
 const MAX_KEY_BYTES: usize = 16 << 10;
+/// How long a give-up waits for bad tables to be replaced. One that the disk fails to read is kept for much longer.
+const LONGEST_REPLACING: Duration = Duration::from_secs(8);
 
 /// What one replica has of a group.
 #[derive(Debug, Serialize, Deserialize)]
@@ -77,6 +80,11 @@ impl Store {
             state.offer(key, row);
             Ok(())
         })?;
+        // Bug 5842. Each gap of a table marks its groups when it is found, even one that has a new state by then.
+        let began = Instant::now();
+        while self.parts.engine.findings.has_bad_table() && began.elapsed() < LONGEST_REPLACING {
+            std::thread::sleep(LONGEST_REPLACING / 200);
+        }
         let own = load::state(&self.parts, group, Reach::Sweep)?;
         let decided = self.load_within(group, Reach::Sweep)?.acceptor.decided;
         let beyond = decided.filter(|it| it.head.applied > own.head.applied);

@@ -163,9 +163,10 @@ impl<'a> Scrubber<'a> {
     /// read between two looks at them. Returns whether more groups wait.
     fn act_on_findings(&mut self) -> Result<bool> {
         let (parts, reports) = (self.parts, &self.parts.engine.findings.reports);
-        let (Reports { groups, tables, gaps, has_bad_blob }, has_more_groups) = {
+        let (Reports { groups, tables, gaps, has_bad_blob, .. }, has_more_groups) = {
             let mut reports = reports.lock();
             let mut taken = std::mem::take(&mut *reports);
+            reports.is_table_left = taken.is_table_left || !taken.tables.is_empty() || !taken.gaps.is_empty();
             reports.groups = std::mem::take(&mut taken.groups);
             taken.groups.extend(reports.groups.pop_first());
             (taken, !reports.groups.is_empty())
@@ -181,6 +182,7 @@ impl<'a> Scrubber<'a> {
             self.bad_tables.numbers.clone().into_iter().for_each(|table| self.count_bad(table));
             self.bad_tables.rewrite(parts)?;
         }
+        reports.lock().is_table_left = !self.bad_tables.numbers.is_empty();
         groups.into_iter().try_for_each(|group| mark::mark_if_unreadable(parts, group))?;
         Ok(has_more_groups)
     }
