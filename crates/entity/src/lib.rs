@@ -115,5 +115,5 @@ pub use value::timestamp;
 pub use write::{
     Applied, Commit, Committed, Dealing, Fingerprint, Finish, Format, Holder, Intent, Mutation,
     NEEDS_UPGRADE, NOT_EMPTY, Observer, Outcome, Overlay, Record, Window, apply, apply_observed, dealing,
-    erased_at, is_sealed, later_format, proposed_entities, seal, shared_version, unseal,
+    erased_at, is_sealed, later_format, proposed_entities, seal, shared_version, shows_erasure, unseal,
 };

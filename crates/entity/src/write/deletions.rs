@@ -21,7 +21,7 @@ use super::overlay::Overlay;
 use crate::head::{Head, UNWRITTEN};
 use crate::message::wire::{put_varint, take_bytes};
 use crate::meter::{Meter, cost};
-use crate::{Changes, Corrupt, Rows, codec, layout};
+use crate::{Changes, Corrupt, RowChange, Rows, codec, layout};
 
 const FORMAT: u8 = 1;
 /// The format of a page that is followed by its [`DeletionPage::paths`].
@@ -260,6 +260,12 @@ pub(super) fn pages_after_erasure<R: Rows>(
 pub fn erased_at<R: Rows>(rows: &R) -> Result<u64, R::Error> {
     let page = rows.get(layout::DELETIONS)?.as_deref().map(DeletionPage::decode).transpose()?;
     Ok(page.map_or(0, |page| page.extent().erased))
+}
+
+/// Whether this change writes the newest page of a group that has been erased. Every erasure does.
+pub fn shows_erasure((key, row): RowChange) -> bool {
+    // The page ends with `Extent::erased`, and only the varint of zero ends with a zero.
+    key == layout::DELETIONS && matches!(row, Some([WITH_EXTENT, .., 1..=u8::MAX]))
 }
 
 /// The numbers of the full pages that hold the last [`CHECKED_DELETIONS`], as far as they are kept.

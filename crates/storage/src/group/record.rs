@@ -15,7 +15,7 @@ use std::hash::{Hash, Hasher};
 use std::ops::Range;
 
 use bytes::Bytes;
-use quorate_entity::{RowChange, UNDO_ROW, is_busy, kind_of_row};
+use quorate_entity::{RowChange, UNDO_ROW, is_busy, kind_of_row, shows_erasure};
 use smallvec::SmallVec;
 
 use super::undo::RecentSteps;
@@ -214,7 +214,9 @@ impl GroupRecord {
     ) -> (GroupRecord, Vec<RowChange<'a>>) {
         let (mut rows, mut passed, overflow) = (Vec::with_capacity(16), Vec::new(), self.overflow());
         rows.extend(self.rows());
+        let mut is_erased = false;
         for (key, value) in changes {
+            is_erased |= shows_erasure((key, value));
             let place = rows.binary_search_by_key(&key, |&(own, _)| own);
             let may_overflow = place.is_err() && overflow.contains(&key);
             // To move in from the overflow rows costs a deletion, which only a busy row earns back.
@@ -239,7 +241,11 @@ impl GroupRecord {
             overflow = borrowed(ALL_KEYS);
         }
         let written = passed.iter().filter(|(_, value)| value.is_some()).map(|&(key, _)| key);
-        let ceilings = (!overflow.is_empty()).then(|| self.raised(written)).flatten();
+        // The span and the ceilings are made of keys, which an erased group must not keep (bug 5840).
+        if is_erased && !overflow.is_empty() {
+            overflow = borrowed(ALL_KEYS);
+        }
+        let ceilings = (!overflow.is_empty() && !is_erased).then(|| self.raised(written)).flatten();
         let mut rows: Vec<Row> = rows;
         rows.extend(ceilings.as_deref().map(|ceilings| (CEILINGS, ceilings)));
         let ends = (&overflow.start[..], &overflow.end[..]);
