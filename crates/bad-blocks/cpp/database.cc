@@ -74,12 +74,13 @@ void quorate_list_tables(DB** db, void* tables) {
   }
 }
 
-bool quorate_compact_range(DB** db, ColumnFamilyHandle** family, Bytes first, Bytes last, bool empties_blobs,
+bool quorate_compact_range(DB** db, ColumnFamilyHandle** family, Bytes first, Bytes last, double emptied_share,
                            void* failure) {
   CompactRangeOptions options;
   // Deletions may have reached the last level already, while a snapshot still needed what they cover.
   options.bottommost_level_compaction = BottommostLevelCompaction::kForceOptimized;
-  if (empties_blobs) options.blob_garbage_collection_age_cutoff = 1;
+  // A negative share leaves the setting of the family.
+  options.blob_garbage_collection_age_cutoff = emptied_share;
   const Slice bounds[] = {first.slice(), last.slice()};
   return Report((*db)->CompactRange(options, *family, &bounds[0], &bounds[1]), failure);
 }

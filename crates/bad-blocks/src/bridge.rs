@@ -64,7 +64,7 @@ unsafe extern "C" {
         family: *mut rocksdb_column_family_handle_t,
         first: Bytes,
         last: Bytes,
-        empties_blobs: bool,
+        emptied_share: f64,
         failure: *mut c_void,
     ) -> bool;
     fn quorate_rewrite_table(
@@ -168,17 +168,24 @@ pub fn list_tables(db: &DB) -> Vec<Table> {
 }
 
 /// Compacts the keys from `first` to `last` down to the last level, and writes that level's tables among them anew. With
-/// `empties_blobs` it takes every value that it meets out of its blob file, unless the collection of blobs is turned off.
+/// an `emptied_share` it takes the values that it meets out of that share of the blob files, oldest first, unless the collection of blobs is turned off.
 pub fn compact_range(
     db: &DB,
     family: &ColumnFamily,
     [first, last]: [&[u8]; 2],
-    empties_blobs: bool,
+    emptied_share: Option<f64>,
 ) -> Result<(), String> {
     let (first, last) = (Bytes::lend(first), Bytes::lend(last));
     // SAFETY: the database, its family and the keys are all borrowed for the length of the call.
     report(|failure| unsafe {
-        quorate_compact_range(db.as_raw_ptr(), family.inner(), first, last, empties_blobs, failure)
+        quorate_compact_range(
+            db.as_raw_ptr(),
+            family.inner(),
+            first,
+            last,
+            emptied_share.unwrap_or(-1.0),
+            failure,
+        )
     })
 }
 

@@ -44,13 +44,20 @@ pub struct DiskUse {
     pub free: u64,
 }
 
+impl DiskUse {
+    /// The bytes that are kept for deleting, if so many percent are asked for.
+    pub fn reserve(&self, percent: u64) -> u64 {
+        let size = self.own + self.free;
+        if percent == 0 { 0 } else { (size / 100 * percent).max(LEAST_RESERVE_BYTES.min(size / 3)) }
+    }
+}
+
 impl Fullness {
     /// The fullness of a disk that was `self` before, and that keeps so many percent in reserve. It falls only once a fifth more is
     /// free than made it rise, so that a disk at a limit does not keep changing the map.
     #[must_use]
-    pub fn after(self, DiskUse { own, log, free }: DiskUse, reserve_percent: u64) -> Fullness {
-        let size = own + free;
-        let reserve = (size / 100 * reserve_percent).max(LEAST_RESERVE_BYTES.min(size / 3));
+    pub fn after(self, disk @ DiskUse { own, log, free }: DiskUse, reserve_percent: u64) -> Fullness {
+        let (size, reserve) = (own + free, disk.reserve(reserve_percent));
         let limits = [
             (Fullness::Full, free, reserve / 2),
             (Fullness::Short, free + log, reserve),

@@ -258,11 +258,17 @@ impl Store {
         *self.parts.partitions[partition.index()].is_log_needed.lock() = Some(is_needed);
     }
 
+    /// Says that commits are refused once less than this is free. The conversion of an older store then leaves more than that.
+    pub fn set_reserve(&self, bytes: u64) {
+        self.parts.sweep.reserve_bytes.store(bytes, SeqCst);
+    }
+
     /// Says whether the disk is nearly full. The store then keeps earlier states only for moments, and hurries to free what is deleted.
     /// It never blocks.
     pub fn set_short_of_room(&self, is_short: bool) {
         if self.parts.is_short_of_room.swap(is_short, SeqCst) != is_short {
             self.parts.maintenance.ring();
+            self.parts.sweep.alarm.ring();
         }
     }
 

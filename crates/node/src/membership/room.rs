@@ -77,11 +77,13 @@ impl Membership {
             let (free, percent) = (disk::space(&node.config.data).ok()?, node.config.disk_reserve_percent);
             // No limit is near, whatever part of the rest is the store's.
             if free.free > free.size / 3 * 2 {
+                node.store.set_reserve(0);
                 return Some((Fullness::Roomy, None));
             }
             let weight @ (_, own) = known.unwrap_or_else(|| (Instant::now(), node.store.folder_bytes()));
-            let log = node.store.spare_log_bytes();
-            Some((before.after(DiskUse { own, log, free: free.free }, percent as u64), Some(weight)))
+            let disk = DiskUse { own, log: node.store.spare_log_bytes(), free: free.free };
+            node.store.set_reserve(disk.reserve(percent as u64));
+            Some((before.after(disk, percent as u64), Some(weight)))
         });
         let fullness;
         (fullness, *weight) = measuring.await.ok()??;

@@ -65,12 +65,12 @@ pub(crate) enum Purpose {
 }
 
 /// What a compaction does with the values that are in blob files.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 pub(crate) enum Blobs {
     /// It moves as many as any other compaction would.
     AsUsual,
-    /// It moves all that it meets.
-    Emptied,
+    /// It moves all that it meets in this share of the files, oldest first.
+    Emptied(f64),
 }
 
 /// The open database.
@@ -264,8 +264,8 @@ impl Engine {
     /// Compacts the keys from `first` to `last` down to the last level, which drops all that has been deleted and that no
     /// snapshot shows. It may take minutes. If it fails on a bad block, the scrubber has been told.
     pub fn compact(&self, family: Family, first: &[u8], last: &[u8], blobs: Blobs) -> Result<()> {
-        compact_range(&self.db, self.family(family), [first, last], blobs == Blobs::Emptied)
-            .map_err(Error::Io)
+        let share = if let Blobs::Emptied(share) = blobs { Some(share) } else { None };
+        compact_range(&self.db, self.family(family), [first, last], share).map_err(Error::Io)
     }
 
     /// The sequence number of the oldest snapshot. There always is one, of the last checkpoint.

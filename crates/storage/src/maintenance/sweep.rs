@@ -7,11 +7,12 @@
 //! A pass does not rest while the store is being converted, or once a large share of its rows has been deleted. And the shards
 //! that have left the node go ahead of it.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use quorate_bad_blocks::{Table, blob_files, is_unfinished_blob_file, list_tables};
+use quorate_protocol::GroupId;
 use quorate_turn::chores;
 use serde::{Deserialize, Serialize};
 
@@ -34,8 +35,12 @@ const MIN_HURRIED_BYTES: u64 = 16 << 20;
 /// However small a shard is, freeing it rewrites all that is recent, and votes' syncs wait behind that. So shards
 /// that leave one after another are freed together. journal/membership/moving-shards.md
 const RECLAIM_EVERY: Duration = Duration::from_secs(60);
-/// A conversion leaves this share of the disk free.
+/// A conversion leaves at least this share of the disk free.
 const SPARE_SHARE: u64 = 20;
+/// A store that is nearly full copies its blob files while their garbage is over one in so many parts of their values.
+const COLLECTED_PART: u64 = 100;
+/// The files that it copies at a time take one in so many parts of the free space.
+const COPIED_PART: u64 = 4;
 
 /// What other threads tell the sweep, and see of it.
 #[derive(Default)]
@@ -45,6 +50,8 @@ pub struct SweepState {
     pub is_late: AtomicBool,
     /// A blob cannot be read, so values stay in their blob files until it has been repaired.
     pub has_bad_blob: AtomicBool,
+    /// As in [`Store::set_reserve`](crate::Store::set_reserve).
+    pub reserve_bytes: AtomicU64,
 }
 
 /// How far the sweep has come. Times are in milliseconds of the wall clock.
@@ -112,11 +119,24 @@ fn end_of(table: &Table) -> (u8, &[u8]) {
     (family_of(table), table.last())
 }
 
+/// Whether compacting the rows would drop any deletion.
+fn has_deletions(tables: &[Table], oldest_view: u64) -> bool {
+    tables.iter().any(|Table { file, newest, .. }| {
+        file.column_family_name == Family::Rows.name() && file.num_deletions > 0 && *newest <= oldest_view
+    })
+}
+
 fn has_many_deletions(tables: &[Table], oldest_view: u64) -> bool {
     let rows = || tables.iter().filter(|table| table.file.column_family_name == Family::Rows.name());
     let deletions: u64 = rows().filter(|it| it.newest <= oldest_view).map(|it| it.file.num_deletions).sum();
     deletions * ENTRIES_PER_DELETION > rows().map(|it| it.file.num_entries).sum()
         && rows().map(Table::bytes).sum::<u64>() > MIN_HURRIED_BYTES
+}
+
+/// What a conversion leaves free of a disk. All regions convert at the same time, so one that reached into the reserve would
+/// have the cluster refuse commits until it ends (bug 5970).
+fn left_by_conversion(disk_bytes: u64, table_bytes: u64, reserve_bytes: u64) -> u64 {
+    (disk_bytes / SPARE_SHARE).min(table_bytes).max(reserve_bytes + reserve_bytes / 5)
 }
 
 /// The thread's whole life.
@@ -143,11 +163,35 @@ impl Sweeper<'_> {
     /// Does a piece of each job that is due, and returns how long it can sleep.
     fn work(&mut self) -> Result<Duration> {
         // A bad block that holds up one job must not hold up the others.
-        let (reclaimed, engine) = (self.reclaim(), &self.parts.engine);
-        if !engine.is_packed() {
-            return reclaimed;
+        let (reclaimed, collected) = (self.reclaim(), self.collect_blobs());
+        let followed = if self.parts.engine.is_packed() { self.follow_pass()? } else { IDLE_ROUND };
+        Ok(followed.min(reclaimed?).min(collected?))
+    }
+
+    /// Frees the deleted values in the blob files of a store that is nearly full. Such a store has no room to be converted, and
+    /// it takes no commits that would bring ordinary compactions about (bug 5971).
+    fn collect_blobs(&self) -> Result<Duration> {
+        let Parts { engine, sweep, is_short_of_room, maintenance, .. } = self.parts;
+        if !is_short_of_room.load(Relaxed) || sweep.has_bad_blob.load(Relaxed) || engine.folder.is_nowhere() {
+            return Ok(IDLE_ROUND);
         }
-        Ok(self.follow_pass()?.min(reclaimed?))
+        let files = blob_files(&engine.db).len() as u64;
+        let (live, garbage) = (engine.live_blob_bytes(), engine.sizes().garbage);
+        let disk = rustix::fs::statvfs(engine.folder.state()).map_err(io::Error::from)?;
+        let emptied = match garbage > live / COLLECTED_PART {
+            true => files
+                .min(disk.f_bavail * disk.f_frsize / COPIED_PART / (live + garbage).div_ceil(files.max(1))),
+            false => 0,
+        };
+        // A value is known to be garbage only once a compaction has brought its deletion to it.
+        if emptied > 0 || (files > 0 && has_deletions(&list_tables(&engine.db), engine.oldest_snapshot())) {
+            let all = layout::group_span(GroupId::default(), GroupId([u8::MAX; 16]));
+            // RocksDB rounds the number of files down.
+            let share = ((emptied as f64 + 0.5) / files as f64).min(1.0);
+            engine.compact(Family::Rows, &all.start, &all.end, Blobs::Emptied(share))?;
+            maintenance.ring();
+        }
+        Ok(ROUND)
     }
 
     /// Frees the space of the forgotten shards that no view shows any more.
@@ -196,10 +240,7 @@ impl Sweeper<'_> {
         // Both copies of the values take room until a conversion ends, so it goes as fast as compaction's allowance lets it.
         let is_converting = (has_blobs || !swept.is_converted) && obstacle.is_none();
         // On a disk that is nearly full, every deletion is worth a pass.
-        let frees_room = |Table { file, newest, .. }: &Table| {
-            file.column_family_name == Family::Rows.name() && file.num_deletions > 0 && *newest <= oldest_view
-        };
-        let is_urgent = parts.is_short_of_room.load(Relaxed) && tables.iter().any(frees_room);
+        let is_urgent = parts.is_short_of_room.load(Relaxed) && has_deletions(&tables, oldest_view);
         self.is_hurried |= is_urgent || has_many_deletions(&tables, oldest_view);
         let may_wait = !is_converting && !self.is_hurried;
         let (pass, age) = (within as f64 / 2.0, (now - swept.began) as f64);
@@ -217,7 +258,7 @@ impl Sweeper<'_> {
             if let Some(left) = wait_for(done * PLANNED_SHARE) {
                 return Ok(left);
             }
-            let blobs = if obstacle.is_none() { Blobs::Emptied } else { Blobs::AsUsual };
+            let blobs = if obstacle.is_none() { Blobs::Emptied(1.0) } else { Blobs::AsUsual };
             parts.maintenance.ring();
             parts.engine.compact(Family::ALL[usize::from(family)], &first, &last, blobs)?;
             (swept.family, swept.next) = (family, [&last[..], &[0]].concat());
@@ -250,8 +291,9 @@ impl Sweeper<'_> {
         }
         // Each blob file has values from everywhere, so hardly any goes before the last value has been copied.
         let disk = rustix::fs::statvfs(engine.folder.state()).map_err(io::Error::from)?;
+        let reserve = self.parts.sweep.reserve_bytes.load(Relaxed);
         let needed = engine.live_blob_bytes()
-            + (disk.f_blocks * disk.f_frsize / SPARE_SHARE).min(engine.sizes().tables);
+            + left_by_conversion(disk.f_blocks * disk.f_frsize, engine.sizes().tables, reserve);
         let lacking = needed.checked_sub(disk.f_bavail * disk.f_frsize);
         Ok(lacking.map(|bytes| {
             format!("the store's conversion needs {} MB more free space", bytes.div_ceil(1_000_000))
@@ -309,6 +351,12 @@ mod tests {
             (swept.family, swept.next) = (family, vec![last[0], 0]);
             Some([first[0], last[0]])
         }))
+    }
+
+    /// Bug 5970.
+    #[test]
+    fn a_conversion_stays_clear_of_the_reserve() {
+        assert_eq!([0, 400, 1000].map(|reserve| left_by_conversion(4000, 1800, reserve)), [200, 480, 1200]);
     }
 
     #[test]

@@ -4,12 +4,14 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use quorate_entity::pb::{self, mutation::Operation, value::ValueType};
-use quorate_protocol::{Entry, Record};
+use quorate_entity::pb::{self, key::path_element::IdType, mutation::Operation, value::ValueType};
+use quorate_entity::{Commit, Format, GROUP_KIND, Mutation, ReadSet, erased_at};
+use quorate_protocol::{Entry, Record, TxnId};
 
 use crate::bad_blocks::{LARGE, OFTEN, Pair, USERS, flip, length};
 use crate::fixture::{
-    Fixture, OPTIONS, deletion, delivery, entry_of, eventually, files, group, key, tables_of,
+    Fixture, OPTIONS, deletion, delivery, entry_of, eventually, files, group, has_message, key, scope,
+    tables_of,
 };
 
 /// The first version whose stores are packed.
@@ -125,6 +127,45 @@ fn deleted_and_overwritten_entities_leave_the_tables_of_an_idle_store() {
     }
 }
 
+/// Bug 5840. The entity's key is both the highest of its kind, and an end of the span of the overflow rows.
+#[test]
+fn an_erased_groups_keys_leave_the_tables() {
+    let (disk, name) = (Fixture::new(), "qT7xKp2LmZ9vRb4NcW8yHd3JfS6gUa5E");
+    disk.store.raise_version(PACKED).unwrap();
+    let child = |kind: &str, id| {
+        let mut key = key(1, None);
+        key.path.push(pb::key::PathElement { kind: kind.into(), id_type: Some(id) });
+        key
+    };
+    let commit = |operations: Vec<Operation>| {
+        let mutations = operations.into_iter().map(|operation| {
+            let mutation = pb::Mutation { operation: Some(operation), ..Default::default() };
+            Mutation::new(scope(), mutation, || unreachable!()).unwrap()
+        });
+        let id = TxnId(fastrand::u128(..).to_be_bytes());
+        let commit = Commit::new(id, 1, 1, ReadSet::default(), mutations.collect()).in_format(Format::Six);
+        disk.apply(1, Entry { txns: [commit.into_txn()].into(), ..Entry::default() });
+        disk.store.checkpoint().unwrap();
+    };
+    let contact = child("Contact", IdType::Name(name.into()));
+    let photo = pb::Value {
+        value_type: Some(ValueType::BlobValue(noise(1, 5000).into())),
+        exclude_from_indexes: true,
+        meaning: 0,
+    };
+    let properties = [("photo".into(), photo)].into();
+    commit(vec![Operation::Upsert(pb::Entity { key: Some(contact.clone()), properties })]);
+    assert!(is_stored(disk.path(), name.as_bytes()));
+
+    commit(vec![Operation::Delete(contact), Operation::Delete(child(GROUP_KIND, IdType::Id(1)))]);
+    assert_ne!(erased_at(&disk.view(1)).unwrap(), 0);
+    disk.store.erase_within(Duration::from_secs(1));
+    eventually("the key is erased", || !is_stored(disk.path(), name.as_bytes()));
+
+    disk.apply(1, delivery(1, 1, 5000));
+    assert!(has_message(&disk.reopen().view(1), 1, 1).unwrap());
+}
+
 #[test]
 fn deleted_rows_stay_for_a_view_and_then_go_without_waiting_for_a_pass() {
     let disk = Fixture::new();
@@ -141,6 +182,26 @@ fn deleted_rows_stay_for_a_view_and_then_go_without_waiting_for_a_pass() {
     drop(view);
     disk.store.checkpoint().unwrap();
     eventually("the space is free", || disk.store.sizes().tables < 1_000_000);
+}
+
+/// Bug 5971. Too little is deleted for an ordinary compaction to copy any blob file.
+#[test]
+fn a_nearly_full_store_frees_deleted_values_before_it_is_packed() {
+    let disk = Fixture::new();
+    let user = |message| 1 + message % 7;
+    (1..=300).for_each(|message| disk.apply(user(message), delivery(user(message), message, 100_000)));
+    disk.store.checkpoint().unwrap();
+    // It was opened empty, and a tiny store copies all its blob files in every compaction.
+    let disk = disk.reopen();
+    (12..=300).step_by(12).for_each(|message| disk.apply(user(message), deletion(user(message), message)));
+    disk.store.checkpoint().unwrap();
+    let checksums = || Vec::from_iter((1..=7).map(|user| disk.checksum(user)));
+    let before = checksums();
+    assert!(disk.store.sizes().tables > 30_000_000);
+    disk.store.set_short_of_room(true);
+    eventually("the space is free", || disk.store.sizes().tables < 28_000_000);
+    assert!(checksums() == before && disk.store.sizes().tables > 27_500_000);
+    assert!(!files(disk.path(), "blob").is_empty() && disk.store.version() < PACKED);
 }
 
 /// Bug 6200.
