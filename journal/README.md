@@ -246,6 +246,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Checking watches, queues and banks](testing/checking-watches-queues-and-banks.md). An independent review of `1b74fad2` to `e377e48b`: 36 runs of the check, of which 14 failed, one with a stale read.
 - [Testing closed times, and the second fixes of version 13](testing/closed-times-and-the-second-fixes.md). What independent tests found in each batch of fixes, and the runs that failed.
 - [Crashing the real store](testing/crashing-the-real-store.md). Images of a power cut before every sync, forty planted bugs, and four real ones.
+- [Disks and the upgrade](testing/disks-and-the-upgrade.md)
 - [Do the tests of real processes bite?](testing/do-the-process-tests-bite.md). Planted bugs against the tests of real processes.
 - [Earlier faults, tried again](testing/earlier-faults-tried-again.md). The scripts of earlier faults were run against `b98dc09d`. No fault has returned. The known issues 46 and 261 are still there.
 - [Faults that the check lacked: how we missed thirty](testing/faults-that-the-check-lacked.md). How our checks missed thirty faults of disks, identity, clocks and tokens.

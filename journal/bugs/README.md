@@ -783,9 +783,12 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 5733: an erasure in the wrong project looks like a success](bug-5733-an-erasure-in-the-wrong-project-looks-like-a-success.md)
 - [Bug 5760: a cached copy counts as lost while memory is full](bug-5760-a-cached-copy-counts-as-lost-while-memory-is-full.md)
 - [Bug 5766: two segments of the vote log have one start](bug-5766-two-segments-of-the-log-have-one-start.md)
+- [Bug 5840: an erased group's record keeps keys](bug-5840-an-erased-groups-record-keeps-keys.md)
 - [Bug 5841: an unfinished blob file stays for ever](bug-5841-an-unfinished-blob-file-stays.md)
 - [Bug 5860: one project's expensive work can fill the cores](bug-5860-expensive-work-can-fill-the-cores.md)
 - [Bug 5880: a compaction uses up a small disk](bug-5880-a-compaction-uses-up-a-small-disk.md)
+- [Bug 5970: a conversion stops all writes](bug-5970-a-conversion-stops-all-writes.md)
+- [Bug 5971: deletes free nothing in an older store](bug-5971-deletes-free-nothing-in-an-older-store.md)
 - [Bug 6000: an export has a debit without its queued credit](bug-6000-an-export-has-a-debit-without-its-queued-credit.md)
 - [Bugs 6002 and 6006: a demo and a node overwrite a user's files](bug-6002-a-demo-and-a-node-overwrite-a-users-files.md)
 - [Bug 6003: a restore puts mail back without its bytes](bug-6003-a-restore-puts-mail-back-without-its-bytes.md)
