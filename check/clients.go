@@ -10,6 +10,7 @@ import (
 
 	"quorate/check/client"
 	"quorate/check/demo"
+	"quorate/check/history"
 	"quorate/check/hostile"
 	"quorate/check/load"
 )
@@ -27,6 +28,9 @@ func (r run) connect(nodes []demo.Node) (*clients, error) {
 	c := &clients{ordinaryDialer: dialer{}, hostileDialer: dialer{}, provisional: r.provisional}
 	ordinary, others, err := c.dial(nodes)
 	if err != nil {
+		return nil, err
+	}
+	if history.Offset, err = client.MeasureOffset(ordinary, r.patience); err != nil {
 		return nil, err
 	}
 	options := load.Options{Run: strconv.FormatInt(time.Now().UnixMilli(), 36), Seed: r.seed, Rate: r.rate, Provisional: r.provisional, NodesRefuseRepeats: !r.repeatable, Banks: r.banks || r.onlyBanks, OnlyBanks: r.onlyBanks}

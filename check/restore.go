@@ -8,6 +8,7 @@ import (
 	"quorate/check/client"
 	"quorate/check/demo"
 	"quorate/check/exam"
+	"quorate/check/history"
 )
 
 // examineBackup stops the cluster, and restores it twice in another shape: to its end, and to the middle of the run.
@@ -17,7 +18,7 @@ func (r run) examineBackup(e *exam.Exam, cluster *demo.Demo, storms *demo.Storms
 		return err
 	}
 	cluster.Stop()
-	for _, at := range []int64{0, e.Moment} {
+	for _, at := range []int64{0, history.TimeOf(e.Moment).UnixMicro()} {
 		if err := r.examineRestored(e, cluster, at); errors.Is(err, demo.ErrGap) && gaps.Include(at) {
 			fmt.Println("the middle of the run cannot be restored, since the logs were emptied then")
 		} else if err != nil {

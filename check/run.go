@@ -170,7 +170,7 @@ func (r run) examine(ctx context.Context, clients *clients, weather exam.Weather
 	start := time.Now()
 	e := &exam.Exam{
 		Load: clients.ordinary, Hostile: clients.hostile, Metrics: clients.metrics, Groups: groups, CalmSpell: r.calm,
-		Weather: weather, Length: r.length, Patience: r.patience, KeepGoing: r.keepGoing, Moment: start.Add(r.calm + r.length/2).UnixMicro(),
+		Weather: weather, Length: r.length, Patience: r.patience, KeepGoing: r.keepGoing, Moment: history.VersionAt(start.Add(r.calm + r.length/2)),
 		Progress: func(t exam.Totals) {
 			fmt.Printf("%7s  round %d: %d operations judged\n", time.Since(start).Round(time.Second), t.Rounds, t.Operations())
 		},

@@ -46,7 +46,7 @@ func transactionOptions(mode Mode) *pb.TransactionOptions {
 }
 
 func (v *View) readTime() *timestamppb.Timestamp {
-	return timestamppb.New(time.UnixMicro(v.Op.ReadTime))
+	return timestamppb.New(history.TimeOf(v.Op.ReadTime))
 }
 
 func (v *View) transactionOptions() *pb.TransactionOptions {
@@ -60,7 +60,7 @@ func (v *View) transactionOptions() *pb.TransactionOptions {
 // noteTime records a reply's read_time, which speaks of that reply alone.
 func (v *View) noteTime(at *timestamppb.Timestamp) {
 	if v.Op.Replies++; v.Op.Replies == 1 && at != nil && !v.Provisional {
-		v.Op.ReplyTime = at.AsTime().UnixMicro()
+		v.Op.ReplyTime = history.VersionAt(at.AsTime())
 	} else {
 		v.Op.ReplyTime = 0
 	}

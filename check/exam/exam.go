@@ -66,7 +66,7 @@ type Exam struct {
 	CalmSpell time.Duration
 	// Patience is how long a healthy region may fail to serve a request.
 	Patience time.Duration
-	// Moment is a time in microseconds, to which a backup will be restored.
+	// Moment is the version to which a backup will be restored.
 	Moment int64
 	// KeepGoing lets the run go on after a wrong answer.
 	KeepGoing bool

@@ -73,7 +73,7 @@ type Op struct {
 	Replies int  `json:"replies,omitempty"`
 	// Begun is when the transaction of a write made its first call, if that was before Call.
 	Begun int64 `json:"begun,omitempty"`
-	// ReadTime is the read_time of its requests, and ReplyTime that of its only reply. Like versions, they are in microseconds.
+	// ReadTime is the read_time of its requests, and ReplyTime that of its only reply. Both are given as versions (see Offset).
 	ReadTime  int64 `json:"read_time,omitempty"`
 	ReplyTime int64 `json:"reply_time,omitempty"`
 	// Result describes what a probe returned. It is for people, not for the judge.

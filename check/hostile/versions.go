@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	pb "cloud.google.com/go/datastore/apiv1/datastorepb"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -30,7 +29,7 @@ func versions(t *Trial) {
 			base := pick(t, past[len(past)-1], pick(t, past...))
 			isStale, how = stored == nil || base != past[len(past)-1], fmt.Sprint(how, " if the version is ", base)
 			if mutation.ConflictDetectionStrategy = (&pb.Mutation_BaseVersion{BaseVersion: base}); t.chance(0.3) {
-				mutation.ConflictDetectionStrategy = &pb.Mutation_UpdateTime{UpdateTime: timestamppb.New(time.UnixMicro(base))}
+				mutation.ConflictDetectionStrategy = &pb.Mutation_UpdateTime{UpdateTime: timestamppb.New(history.TimeOf(base))}
 			}
 		}
 		write := t.write("", how, mutation)
@@ -49,7 +48,7 @@ func versions(t *Trial) {
 		}
 		read, reply := t.lookup(caller{node: t.anyNode()}, nil, key)
 		isWrong := func(found *pb.EntityResult) bool {
-			return !sameProperties(found.Entity, stored) || found.Version != slices.Max(past) || found.UpdateTime.AsTime().UnixMicro() != found.Version
+			return !sameProperties(found.Entity, stored) || found.Version != slices.Max(past) || history.VersionAt(found.UpdateTime.AsTime()) != found.Version
 		}
 		if reply != nil && (stored != nil && len(reply.Missing) > 0 || slices.ContainsFunc(reply.Found, isWrong)) {
 			t.object(judge.Versions, fmt.Sprintf("The lookup does not show what the commits left, whose versions were %v.", past), write, read)

@@ -22,7 +22,7 @@ func Served(ops []*history.Op, calm history.Span, patience time.Duration) *Viola
 				}
 				continue
 			}
-			if answer.Code == history.FailedPrecondition && op.ReadTime*int64(time.Microsecond) >= calm.From {
+			if answer.Code == history.FailedPrecondition && history.TimeOf(op.ReadTime).UnixNano() >= calm.From {
 				return broken(ReadTimes, "A read_time was refused, although no fault has been active since.", op)
 			}
 			if !failed(answer) || outlastedItsClient(answer) && time.Duration(answer.At-op.Call) < patience {

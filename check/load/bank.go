@@ -112,7 +112,7 @@ func (a action) watch(write *history.Op) {
 			}
 			return
 		case 1:
-			view.Op.Kind, view.Op.ReadTime = history.Snapshot, time.Now().UnixMicro()
+			view.Op.Kind, view.Op.ReadTime = history.Snapshot, history.VersionAt(time.Now())
 		}
 		a.lookAndLeave(view, a.lookups(view, cells))
 	})

@@ -117,7 +117,7 @@ func (a action) viewOfThePast() *client.View {
 	view := a.view(a.node(0.7), pick(a.random, []client.Mode{client.Strong, client.Strong, client.ReadOnly}))
 	view.Op.Kind, view.Op.ReadTime = history.Snapshot, a.group.someVersion(a.random)-a.random.Int64N(2)
 	if view.Op.ReadTime <= 0 || a.chance(0.3) {
-		view.Op.ReadTime = time.Now().UnixMicro() - a.random.Int64N(pick(a.random, []int64{1e5, 1e7}))
+		view.Op.ReadTime = history.VersionAt(time.Now()) - a.random.Int64N(pick(a.random, []int64{1e5, 1e7}))
 	}
 	if last := a.group.lastTime.Swap(view.Op.ReadTime); last != 0 && a.chance(0.3) {
 		view.Op.ReadTime = last
