@@ -37,7 +37,7 @@ With an empty list each conversion is the identity, and a cluster has an empty l
 | Separate types for versions and times | It would find each border, but touches most crates. Adding the offset in the clock makes the version the default instead |
 | Exactly a year for a restore | Two restores of one backup would share their versions, and a second try is the commonest way to get two. They now differ by four months on average |
 | A rise whenever the clock goes back | A slow clock would give a second meaning to times that are in use, and a `read_time` would show later writes. Each start in 1970 would also spend 57 of the 170 years that fit |
-| **A rise only if the clock lands among times that the stamps have leapt over** | Chosen. It misses a cluster that was created under the wrong date, which looks just like one whose clocks have become slow |
+| **A rise only if the clock lands among times that the stamps have leapt over** | Chosen. It misses a cluster that was created under the wrong date, which looks just like one whose clocks have become slow. The running time has since [narrowed the rule](../bugs/bug-5940-a-slow-clock-passes-for-a-correction.md) |
 | A rise that is announced in advance | A node whose clock is a little behind would still have its commits lifted over the step. Waiting for the map is simpler, and every node that has used the wrong date knows that it must |
 | A rise at each salvage, for the rest of 3055 | One shard's salvage would end all earlier `read_time`s of the cluster, and make versions differ from times for good |
 

@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use quorate_cluster::Directory;
+use quorate_entity::Offsets;
 use quorate_protocol::version::Feature;
 use quorate_protocol::{Instant, PerRegion, Quorum, RegionId};
 use quorate_storage::Store;
@@ -24,7 +25,7 @@ use quorate_transport::micros_since_1970;
 use quorate_worker::boot_clock as now;
 use serde::{Deserialize, Serialize};
 
-use crate::dates::Dates;
+use crate::dates::{Date, Dates};
 use crate::stalled::Stalls;
 use crate::{Error, disk};
 
@@ -223,11 +224,17 @@ impl WallClock {
 
     /// The stamp for that time. Versions, floors and closed times are all counted like this.
     pub fn read(&self) -> u64 {
-        self.stamp_and_offset(self.time()).0
+        self.stamp_for(self.time())
     }
 
-    fn stamp_and_offset(&self, time: u64) -> (u64, u64) {
-        self.directory.as_ref().map(|it| it.offsets()).map_or((time, 0), |it| (it.stamp(time), it.present()))
+    fn stamp_for(&self, time: u64) -> u64 {
+        self.directory.as_ref().map_or(time, |it| it.offsets().stamp(time))
+    }
+
+    /// The date under these offsets, whether or not it is confirmed.
+    pub fn date_under(&self, offsets: &Offsets) -> Date {
+        let time = self.time();
+        Date { time, offset: offsets.present(), stamp: offsets.stamp(time), running: self.running_time() }
     }
 
     /// This node's answer to a peer that asks for the time.
@@ -253,12 +260,12 @@ impl WallClock {
 
     /// The stamp, if a majority of the regions has confirmed the time recently.
     pub fn confirmed(&self) -> Option<u64> {
-        self.confirmed_with_offset().map(|(stamp, _)| stamp)
+        self.confirmed_time().map(|time| self.stamp_for(time))
     }
 
-    /// The same, and the offset that is in it.
-    pub fn confirmed_with_offset(&self) -> Option<(u64, u64)> {
-        self.confirmed_time().map(|time| self.stamp_and_offset(time))
+    /// The same, with all that it is made of.
+    pub fn confirmed_date(&self) -> Option<Date> {
+        self.confirmed_time().and(self.directory.as_ref()).map(|it| self.date_under(&it.offsets()))
     }
 
     fn confirmed_time(&self) -> Option<u64> {
@@ -392,16 +399,16 @@ impl Clock {
             return Ok(stamp);
         }
         Box::pin(self.outwait_rise(deadline)).await;
-        if let Some((stamp, offset)) = self.wall.confirmed_with_offset() {
-            Box::pin(self.dates.save(stamp, offset, 0)).await;
+        if let Some(date) = self.wall.confirmed_date() {
+            Box::pin(self.dates.save(date, 0)).await;
         }
         self.confirmed_stamp(deadline).await
     }
 
     /// If the clocks have just been put right, waits for the offset to rise. It gives up soon, since the map's shard may be down.
     pub async fn outwait_rise(&self, deadline: std::time::Instant) {
-        while let Some((stamp, offset)) = self.wall.confirmed_with_offset()
-            && self.dates.lead_over(stamp, offset).is_some_and(|(_, known_for)| known_for < MAX_WAIT_FOR_RISE)
+        while let Some(date) = self.wall.confirmed_date()
+            && self.dates.lead_over(date).is_some_and(|(_, known_for)| known_for < MAX_WAIT_FOR_RISE)
             && std::time::Instant::now() < deadline
         {
             tokio::time::sleep(LOOK_FOR_RISE_EVERY).await;

@@ -1,7 +1,7 @@
 //! Noticing that this node has used a wrong date, so that the cluster's [offset](quorate_entity::Offsets) can rise above it.
 //!
-//! A clock that goes back has either been put right or gone wrong. It has been put right if it lands among the times that the node's
-//! stamps have *leapt* over. Only then does the offset rise. Otherwise times that are in use would get a second meaning.
+//! A clock that goes back has either been put right or gone wrong. It has been put right if it lands among the times that it has *leapt* over,
+//! and no earlier than it would be without that leap. Only then does the offset rise. Otherwise times that are in use would get a second meaning.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -22,37 +22,57 @@ const MAX_LEAPS: usize = 16;
 /// A disk that is slower than this holds up no commit.
 const MAX_WAIT_FOR_DISK: Duration = Duration::from_secs(1);
 
+/// What a node's clocks show at one moment.
+#[derive(Clone, Copy)]
+pub struct Date {
+    pub time: u64,
+    pub offset: u64,
+    /// The [stamp](quorate_entity::Offsets::stamp) for that time.
+    pub stamp: u64,
+    /// The cluster's running time, which no wall clock moves.
+    pub running: u64,
+}
+
+/// A time that a node has used, and the running time at that moment.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Used {
+    time: u64,
+    running: u64,
+}
+
+impl Used {
+    /// If that time was right, the true one is at least this once the running time is `running`. Clocks differ in their speed.
+    fn at_least(self, running: u64) -> u64 {
+        self.time.saturating_add(running.saturating_sub(self.running) / 1000 * 999)
+    }
+}
+
 /// What a node stores of the stamps that it has used.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Stamps {
     highest: u64,
-    /// The offset that the leaps were made under.
-    offset: u64,
-    /// The longest periods that the stamps have passed over.
-    leaps: Vec<(u64, u64)>,
+    last: Used,
+    /// The clock's longest leaps: from where each began, and to which time it led.
+    leaps: Vec<(Used, u64)>,
 }
 
 impl Stamps {
-    fn note(&mut self, stamp: u64, offset: u64) {
-        if std::mem::replace(&mut self.offset, offset) != offset {
-            self.leaps.clear();
+    fn note(&mut self, Date { time, stamp, running, .. }: Date) {
+        if self.highest > 0 && time > self.last.at_least(running).saturating_add(MAX_SKEW) {
+            self.leaps.push((self.last, time));
         }
-        if self.highest > 0 && stamp > self.highest.saturating_add(MAX_SKEW) {
-            self.leaps.push((self.highest, stamp));
-            self.leaps.sort_unstable_by_key(|&(from, to)| std::cmp::Reverse(to - from));
-            self.leaps.truncate(MAX_LEAPS);
-        }
-        self.highest = self.highest.max(stamp);
+        // After a rise, the times from here on are in use again.
+        self.leaps.iter_mut().for_each(|(_, to)| *to = time.min(*to));
+        self.leaps.sort_by_key(|&(from, to)| std::cmp::Reverse(to.saturating_sub(from.at_least(running))));
+        self.leaps.truncate(MAX_LEAPS);
+        (self.highest, self.last) = (self.highest.max(stamp), Used { time, running });
     }
 
-    /// Whether a clock that gives this stamp has been put right. A rise that another node has asked for may have been too small.
-    fn have_been_ahead_of(&self, stamp: u64, offset: u64) -> bool {
-        let before_rises = stamp.saturating_sub(offset.saturating_sub(self.offset));
-        stamp.saturating_add(MAX_SKEW) < self.highest
-            && self
-                .leaps
-                .iter()
-                .any(|&(from, to)| (from.saturating_sub(MAX_SKEW)..to).contains(&before_rises))
+    /// Whether a clock that shows this date has been put right. A rise that another node has asked for may have been too small.
+    fn have_been_ahead_of(&self, Date { time, offset, running, .. }: Date) -> bool {
+        let undoes =
+            |&(from, to): &(Used, u64)| (from.at_least(running).saturating_sub(MAX_SKEW)..to).contains(&time);
+        time.saturating_add(offset).saturating_add(MAX_SKEW) < self.highest && self.leaps.iter().any(undoes)
     }
 }
 
@@ -85,7 +105,8 @@ impl Dates {
     }
 
     /// Stores a stamp that is about to be used, unless the stored one will still cover it after this `lead`, in microseconds.
-    pub async fn save(&self, stamp: u64, offset: u64, lead: u64) {
+    pub async fn save(&self, date: Date, lead: u64) {
+        let stamp = date.stamp;
         let is_due = || stamp.saturating_add(lead) > self.saved.load(SeqCst).saturating_add(MAX_UNSAVED);
         let saving = async {
             let _turn = self.saving.lock().await;
@@ -93,7 +114,7 @@ impl Dates {
                 return;
             }
             let (store, mut stamps) = (self.store.clone(), self.stamps.lock().clone());
-            stamps.note(stamp, offset);
+            stamps.note(date);
             let bytes = postcard::to_stdvec(&stamps).expect("a vector grows");
             *self.stamps.lock() = stamps;
             let stored = disk::on_storing_thread(move || store.set_local(STORED_AS, &bytes)).await;
@@ -105,10 +126,10 @@ impl Dates {
         }
     }
 
-    /// If the clock that gives this stamp has been put right, the highest stamp that the node may have used, and for how long it has known.
-    pub fn lead_over(&self, stamp: u64, offset: u64) -> Option<(u64, Duration)> {
+    /// If the clock that shows this date has been put right, the highest stamp that the node may have used, and for how long it has known.
+    pub fn lead_over(&self, date: Date) -> Option<(u64, Duration)> {
         let (stamps, mut since) = (self.stamps.lock(), self.ahead_since.lock());
-        *since = stamps.have_been_ahead_of(stamp, offset).then(|| since.unwrap_or_else(Instant::now));
+        *since = stamps.have_been_ahead_of(date).then(|| since.unwrap_or_else(Instant::now));
         since.map(|since| (stamps.highest.saturating_add(MAX_UNSAVED), since.elapsed()))
     }
 }
@@ -117,42 +138,103 @@ impl Dates {
 mod tests {
     use super::*;
 
-    const HOUR: u64 = 3_600_000_000;
+    const MINUTE: u64 = 60_000_000;
+    const HOUR: u64 = 60 * MINUTE;
 
-    fn used(hours: &[u64]) -> Stamps {
-        let mut stamps = Stamps::default();
-        for minute in hours.iter().flat_map(|hour| hour * 60..=hour * 60 + 60) {
-            stamps.note(minute * HOUR / 60, 0);
+    #[derive(Default)]
+    struct Node {
+        stamps: Stamps,
+        offset: u64,
+        running: u64,
+    }
+
+    impl Node {
+        /// It has run for an hour from each of these hours.
+        fn after(hours: &[u64]) -> Node {
+            let mut node = Node::default();
+            hours.iter().for_each(|&hour| node.run_from(hour));
+            node
         }
-        stamps
+
+        fn date(&self, time: u64) -> Date {
+            Date { time, offset: self.offset, stamp: time + self.offset, running: self.running }
+        }
+
+        fn run_from(&mut self, hour: u64) {
+            for minute in 0..60 {
+                self.stamps.note(self.date(hour * HOUR + minute * MINUTE));
+                self.running += MINUTE;
+            }
+        }
+
+        fn is_put_right_at(&self, hour: u64) -> bool {
+            self.stamps.have_been_ahead_of(self.date(hour * HOUR))
+        }
     }
 
     #[test]
     fn only_a_clock_that_lands_in_a_leap_has_been_put_right() {
-        let stamps = used(&[100, 101, 150]);
-        let verdicts = [50, 101, 103, 149, 151, 200].map(|hour| stamps.have_been_ahead_of(hour * HOUR, 0));
+        let node = Node::after(&[100, 101, 150]);
+        let verdicts = [50, 101, 103, 149, 151, 200].map(|hour| node.is_put_right_at(hour));
         assert_eq!(verdicts, [false, false, true, true, false, false]);
+    }
+
+    /// Bug 5940.
+    #[test]
+    fn a_clock_that_lands_before_what_the_running_time_proves_is_slow() {
+        let mut idle = Node::after(&[100]);
+        idle.running += 9 * HOUR;
+        idle.run_from(110);
+        assert!((100..112).all(|hour| !idle.is_put_right_at(hour)));
+        let stopped = Node::after(&[100, 104, 105, 106, 107]);
+        assert!((100..109).all(|hour| !stopped.is_put_right_at(hour)));
     }
 
     #[test]
     fn a_rise_settles_a_leap_only_if_it_passes_the_highest_stamp() {
-        let mut stamps = used(&[100, 150, 151, 152]);
-        assert!(stamps.have_been_ahead_of(152 * HOUR, 50 * HOUR));
-        assert!(!stamps.have_been_ahead_of(153 * HOUR, 51 * HOUR));
-        stamps.note(153 * HOUR, 51 * HOUR);
-        assert!(!stamps.have_been_ahead_of(140 * HOUR, 51 * HOUR));
+        let mut node = Node::after(&[100, 150, 151, 152]);
+        node.offset = 48 * HOUR;
+        assert!(node.is_put_right_at(104));
+        node.offset = 51 * HOUR;
+        assert!(!node.is_put_right_at(104));
+        (104..109).for_each(|hour| node.run_from(hour));
+        assert!((90..110).all(|hour| !node.is_put_right_at(hour)));
     }
 
     #[test]
     fn a_node_that_hears_of_a_rise_while_its_date_is_still_wrong_asks_for_another() {
-        let mut stamps = used(&[100, 150]);
-        stamps.note(201 * HOUR, 50 * HOUR);
-        assert!(stamps.have_been_ahead_of(152 * HOUR, 50 * HOUR));
+        let mut node = Node::after(&[100, 150]);
+        node.offset = 50 * HOUR;
+        node.run_from(151);
+        assert!(node.is_put_right_at(103));
+    }
+
+    #[test]
+    fn a_date_can_be_put_right_in_two_steps() {
+        let mut node = Node::after(&[100, 150]);
+        node.offset = 32 * HOUR;
+        node.run_from(120);
+        assert!(node.is_put_right_at(103));
     }
 
     #[test]
     fn many_pauses_do_not_push_out_a_wrong_date() {
         let hours = Vec::from_iter([100].into_iter().chain((500..600).step_by(2)));
-        assert!(used(&hours).have_been_ahead_of(202 * HOUR, 0));
+        assert!(Node::after(&hours).is_put_right_at(202));
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue 5940:")]
+    fn known_issue_5940_a_clock_that_lands_in_a_long_stop_is_slow() {
+        assert!(
+            !Node::after(&[100, 110]).is_put_right_at(105),
+            "known issue 5940: it passes for a correction"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue 5941:")]
+    fn known_issue_5941_a_date_that_has_lasted_longer_than_its_error_is_absorbed() {
+        assert!(Node::after(&[100, 103, 104, 105]).is_put_right_at(104), "known issue 5941: no rise");
     }
 }

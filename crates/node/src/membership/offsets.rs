@@ -26,22 +26,23 @@ impl Membership {
 
     async fn absorb_wrong_date(&self) -> Result<(), Error> {
         let (clock, is_alone) = (&self.node.clock, self.node.config.cluster.quorum() == Quorum::ONE);
-        let Some((stamp, offset)) = clock.wall.confirmed_with_offset() else { return Ok(()) };
+        let Some(date) = clock.wall.confirmed_date() else { return Ok(()) };
         if !self.map().allows(Feature::VersionOffsets) {
             return Ok(());
         }
         // Several regions close times in the background, and so use every date.
         if !is_alone || clock.dates.is_empty() {
-            clock.dates.save(stamp, offset, SAVE_AHEAD).await;
+            clock.dates.save(date, SAVE_AHEAD).await;
         }
-        let lead = clock.dates.lead_over(stamp, offset);
+        let lead = clock.dates.lead_over(date);
         let Some((highest, _)) = lead.filter(|&(_, known_for)| is_alone || known_for >= SETTLE_FOR) else {
             return Ok(());
         };
         let raise = |map: &mut quorate_cluster::ClusterMap| {
-            let (mut offsets, now) = (map.offsets(), clock.wall.time());
-            if clock.dates.lead_over(offsets.stamp(now), offsets.present()).is_some() {
-                offsets.rise_above(highest, now)?;
+            let mut offsets = map.offsets();
+            let now = clock.wall.date_under(&offsets);
+            if clock.dates.lead_over(now).is_some() {
+                offsets.rise_above(highest, now.time)?;
                 map.set_offsets(&offsets);
             }
             Ok(())
@@ -49,7 +50,7 @@ impl Membership {
         // A date that is too far ahead is refused here, and so costs no read of the map.
         raise(&mut self.map().as_ref().clone()).map_err(Error::refusal)?;
         self.change_map(Instant::now() + TIMEOUT, raise).await?;
-        let ahead_s = highest.saturating_sub(stamp) / 1_000_000;
+        let ahead_s = highest.saturating_sub(date.stamp) / 1_000_000;
         tracing::warn!(ahead_s, "the clocks have been put right, and versions go on above the wrong date");
         Ok(())
     }

@@ -216,3 +216,19 @@ async fn after_a_write_from_a_wrong_date_every_true_time_is_restored() {
         desk.refuses(&format!("{restore} --time {}", show_time(micros_now() + 3_600_000_000)), "ends at");
     }
 }
+
+/// Bug 5942.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_date_that_is_put_right_in_two_steps_leaves_true_times() {
+    let mut desk = Desk::after_running_ahead("+1y", "quorate put User/1 && quorate backup wait");
+    let halfway = desk.serve_ahead("+1d");
+    desk.run("quorate put User/1 && quorate backup wait");
+    drop(halfway);
+    let (_server, url, client) = (desk.serve(""), desk.url(), desk.client("quorate-data"));
+    let written = client.commit(None, vec![upsert(key(&[("User", 2)]))]).await.unwrap();
+    let time = written.mutation_results[0].update_time.unwrap();
+    assert!(time.seconds as u64 <= micros_now() / 1_000_000, "the update time is {time}");
+    let (time, state) = (now(), desk.run("quorate export"));
+    desk.run("quorate delete User/2 && quorate backup wait");
+    assert_eq!(desk.restored(&format!("{url} --time {time}")), state);
+}
