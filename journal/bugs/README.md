@@ -786,6 +786,10 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 5841: an unfinished blob file stays for ever](bug-5841-an-unfinished-blob-file-stays.md)
 - [Bug 5860: one project's expensive work can fill the cores](bug-5860-expensive-work-can-fill-the-cores.md)
 - [Bug 5880: a compaction uses up a small disk](bug-5880-a-compaction-uses-up-a-small-disk.md)
+- [Bug 5940: a slow clock passes for a correction](bug-5940-a-slow-clock-passes-for-a-correction.md)
+- [Bug 5941: a lasting wrong date is not absorbed](bug-5941-a-lasting-wrong-date-is-not-absorbed.md)
+- [Bug 5942: a second correction freezes the stamps](bug-5942-a-second-correction-freezes-the-stamps.md)
+- [Bug 5943: a node that has missed a rise stamps under the old offset](bug-5943-a-node-that-has-missed-a-rise.md)
 - [Bug 6000: an export has a debit without its queued credit](bug-6000-an-export-has-a-debit-without-its-queued-credit.md)
 - [Bugs 6002 and 6006: a demo and a node overwrite a user's files](bug-6002-a-demo-and-a-node-overwrite-a-users-files.md)
 - [Bug 6003: a restore puts mail back without its bytes](bug-6003-a-restore-puts-mail-back-without-its-bytes.md)
