@@ -22,8 +22,9 @@ To run whole suites with an offset, a private build gave every new cluster the o
 | Run | Result |
 |---|---|
 | All 154 `api` tests, with an offset | Passed |
-| 71 process tests of exports, followers, queues, scans, transactions over several groups, watches, cuts, gateways' order and lost groups, with an offset | 69 passed. The two others compare a version with a clock themselves |
+| 71 process tests of exports, followers, queues, scans, transactions over several groups, watches, cuts, gateways' order and lost groups, with an offset | 68 passed. Two failed because they compare a version with a clock themselves, and a limit on the run cut the last one short |
 | Go's and Python's client tests through gateways, with an offset | Passed, but for the proto above |
+| 40 process tests of clocks and dates, after the fix of 5940 and 5942 | Passed |
 | The check on five restored regions for 90 s, with ceilings, pushed floors and `Finish`. It had kills, pauses, dark and slow regions, cuts, a wrong clock, standstills and killed gateways | Passed, with 41,338 operations and both of its own restores, which are second ones |
 | The check with `--direct --secure` and without `--repeatable-commits`, on three new regions | Passed |
 | By hand on a restored node: times before and after the restore, preconditions by update time, request times, a commit over two groups, exports, an erasure, `verify`, `erasures`, `restore --group` from both backups, and a second restore to a time | Each time was true, and each older time was answered rightly or refused |
