@@ -23,7 +23,7 @@ To run whole suites with an offset, a private build gave every new cluster the o
 |---|---|
 | All 154 `api` tests, with an offset | Passed |
 | 71 process tests of exports, followers, queues, scans, transactions over several groups, watches, cuts, gateways' order and lost groups, with an offset | 68 passed. Two failed because they compare a version with a clock themselves, and a limit on the run cut the last one short |
-| Go's and Python's client tests through gateways, with an offset | Passed, but for the proto above |
+| Go's, Node's and Python's client tests through gateways, with an offset | Passed, but for the proto above |
 | 40 process tests of clocks and dates, after the fix of 5940 and 5942 | Passed |
 | The check on five restored regions for 90 s, with ceilings, pushed floors and `Finish`. It had kills, pauses, dark and slow regions, cuts, a wrong clock, standstills and killed gateways | Passed, with 41,338 operations and both of its own restores, which are second ones |
 | The check with `--direct --secure` and without `--repeatable-commits`, on three new regions | Passed |
@@ -49,4 +49,4 @@ To run whole suites with an offset, a private build gave every new cluster the o
 
 ## What was not tried
 
-The fix of 5702 was only read, and met the check's standstills. Nobody ran the clients of Node, Java and Ruby or the mail example with an offset, an import, a restore to a time that has come twice, a mixed cluster, or the log's retention by age across a rise. The update times of `__entity_group__` and `__deleted__` are still their versions, as documented.
+The fix of 5702 was only read, and met its own test and the check's standstills. Nobody ran the clients of Java and Ruby or the mail example with an offset, an import, a restore to a time that has come twice, a mixed cluster, or the log's retention by age across a rise. The update times of `__entity_group__` and `__deleted__` are still their versions, as documented.
