@@ -275,3 +275,66 @@ fn a_fence_for_a_shard_misses_no_write_whatever_the_leaders_floor() {
         assert!(is_found, "without {rule:?}");
     }
 }
+
+/// A script for any number of regions, in which a leader's floor runs ahead and it votes alone, while its peers and it are moved or
+/// replaced. So successors answer for its ceiling, and heirs go on under its ballot.
+fn successors(regions: usize, seed: u64) -> String {
+    let mut random = Rng::with_seed(seed);
+    let mut nodes = Vec::from_iter(('a'..='g').take(regions).map(String::from));
+    random.shuffle(&mut nodes);
+    let spares = String::from_iter(nodes.iter().map(|node| format!("{node}2")));
+    let mut script =
+        format!("cluster first_reads=0 regions={regions}\nstart {spares}\nwrite {} y=1\n", nodes[0]);
+    // The date in milliseconds, as far as the script's own pauses tell.
+    let mut date = 2200;
+    for value in 2..random.u32(4..7) {
+        for step in 0..12 {
+            let (place, other) = (random.usize(1..regions), nodes[random.usize(1..regions)].clone());
+            let (leader, peer) = (nodes[0].clone(), nodes[place].clone());
+            let unheard = nodes[1..=regions / 2].concat();
+            let mut move_away = |place: usize| {
+                let node = &mut nodes[place];
+                *node = node.strip_suffix('2').map_or(format!("{node}2"), String::from);
+                format!("move 0 {node}")
+            };
+            let (commands, longest) = match (step, random.u8(..12)) {
+                (0, 0..3) => (format!("power_off {leader}\nstart {leader}\nrun 1500\nask {peer} x"), 6000),
+                (0, 3..6) => (format!("{}\nrun 1500\nask {peer} x", move_away(0)), 6000),
+                (1, 0..4) => (format!("cut {leader} {unheard}"), 3000),
+                (1, 4..7) => (format!("mute {other} {peer}"), 3000),
+                (3, _) => (format!("begin_close {leader} {}000", date + random.u32(..2500)), 400),
+                (4, 0..6) => (format!("mute {leader} all"), 300),
+                (4, _) => (format!("isolate {leader}"), 900),
+                (5, _) => (format!("send {leader} x={value}"), 50),
+                (6, 0..9) => (format!("isolate {leader}\ntime_out\njoin {peer} {other}"), 5000),
+                (6, _) => (format!("backup {leader}\nwipe {leader}\nstart {leader}\njoin all all"), 5000),
+                (8 | 10, _) => (format!("ask {peer} x"), 3000),
+                (11, _) => (format!("join all all\nrun 3000\nsend {leader} y={value}"), 3000),
+                (_, 0) => (format!("crash {peer}\nstart {peer}"), 1000),
+                (_, 1) => (format!("power_off {peer}\nstart {peer}"), 2000),
+                (_, 9..) => (move_away(place), 2000),
+                _ => continue,
+            };
+            let pause = random.u32(..longest);
+            date += pause + [(0, 1500), (11, 3000)].iter().find(|it| it.0 == step).map_or(0, |it| it.1);
+            writeln!(script, "{commands}\nrun {pause}").unwrap();
+        }
+    }
+    script + "---\n"
+}
+
+#[test]
+fn a_fence_for_a_shard_misses_no_write_among_successors_and_heirs() {
+    let seeds = std::env::var("SUCCESSOR_SEEDS").map_or(100, |it| it.parse().unwrap());
+    let scripts: [fn(u64) -> String; 3] =
+        [|it| successors(3, it), |it| successors(5, it), |it| successors(7, it)];
+    let misses = |script| failures(script, 2000).any(|(_, failure)| failure.starts_with("missed write"));
+    for script in scripts {
+        rules::switch_off(None);
+        assert_eq!(Vec::from_iter(failures(script, seeds).take(5)), []);
+        rules::switch_off(Some(Rule::ShardFencesCloseATime));
+        assert!(misses(script));
+    }
+    rules::switch_off(Some(Rule::ShardFencesSpareHeirs));
+    assert!(misses(scripts[1]), "no heir's write is in doubt");
+}
