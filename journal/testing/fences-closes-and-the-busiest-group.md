@@ -46,8 +46,9 @@ One such check is made during the run, and so passed only where the patched copy
 | Three regions, with moves | Patched | 183,072 | **One late heartbeat, and 49 such snapshot reads** |
 | Seven regions | Patched | 192,316 | Nothing |
 | A majority that changes, through gateways of `b299f29f` | Patched | 164,065 | Nothing |
+| The first four kinds side by side, on those six cores | Unchanged | 678,584 | **All four failed:** thousands of late calls, replies with old times, and one watch that kept a lock's version for 30 s. Two clusters were not ready 90 s after a heal |
 
-The late calls were not traced. The lack of cores is their likely cause, but no run of the last release served as a control.
+The late calls were not traced. The lack of cores is their likely cause. In the last row, the upgrade never got beyond its first storm, so one of those two clusters and that watch's nodes were of `b299f29f`. There was no other control.
 
 ## The tests that had been changed
 
