@@ -790,6 +790,7 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 5941: a lasting wrong date is not absorbed](bug-5941-a-lasting-wrong-date-is-not-absorbed.md)
 - [Bug 5942: a second correction freezes the stamps](bug-5942-a-second-correction-freezes-the-stamps.md)
 - [Bug 5943: a node that has missed a rise stamps under the old offset](bug-5943-a-node-that-has-missed-a-rise.md)
+- [Bug 5955: a group that was only read is stored](bug-5955-a-group-that-was-only-read-is-stored.md)
 - [Bug 6000: an export has a debit without its queued credit](bug-6000-an-export-has-a-debit-without-its-queued-credit.md)
 - [Bugs 6002 and 6006: a demo and a node overwrite a user's files](bug-6002-a-demo-and-a-node-overwrite-a-users-files.md)
 - [Bug 6003: a restore puts mail back without its bytes](bug-6003-a-restore-puts-mail-back-without-its-bytes.md)
