@@ -16,6 +16,8 @@ mod page;
 mod record;
 #[path = "../../crates/storage/src/vote_log/mod.rs"]
 mod vote_log;
+#[path = "../../crates/storage/src/zstd.rs"]
+mod zstd;
 
 mod undo {
     #[derive(Clone, Debug, Default, Hash)]

@@ -160,7 +160,11 @@ impl Heads {
                 votes.retain(|old| old.slot != vote.slot);
                 votes.insert(votes.partition_point(|old| old.slot < vote.slot), vote);
             }
-            Record::Unvote(..) | Record::Replica(..) | Record::Forget(_) | Record::Stop(..) => {}
+            Record::Unvote(..)
+            | Record::Replica(..)
+            | Record::Forget(_)
+            | Record::Stop(..)
+            | Record::FloorLimit(_) => {}
         }
     }
 
