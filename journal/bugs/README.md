@@ -787,6 +787,11 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 5841: an unfinished blob file stays for ever](bug-5841-an-unfinished-blob-file-stays.md)
 - [Bug 5860: one project's expensive work can fill the cores](bug-5860-expensive-work-can-fill-the-cores.md)
 - [Bug 5880: a compaction uses up a small disk](bug-5880-a-compaction-uses-up-a-small-disk.md)
+- [Bug 5940: a slow clock passes for a correction](bug-5940-a-slow-clock-passes-for-a-correction.md)
+- [Bug 5941: a lasting wrong date is not absorbed](bug-5941-a-lasting-wrong-date-is-not-absorbed.md)
+- [Bug 5942: a second correction freezes the stamps](bug-5942-a-second-correction-freezes-the-stamps.md)
+- [Bug 5943: a node that has missed a rise stamps under the old offset](bug-5943-a-node-that-has-missed-a-rise.md)
+- [Bug 5955: a group that was only read is stored](bug-5955-a-group-that-was-only-read-is-stored.md)
 - [Bug 5970: a conversion stops all writes](bug-5970-a-conversion-stops-all-writes.md)
 - [Bug 5971: deletes free nothing in an older store](bug-5971-deletes-free-nothing-in-an-older-store.md)
 - [Bug 6000: an export has a debit without its queued credit](bug-6000-an-export-has-a-debit-without-its-queued-credit.md)
