@@ -794,6 +794,7 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 5955: a group that was only read is stored](bug-5955-a-group-that-was-only-read-is-stored.md)
 - [Bug 5970: a conversion stops all writes](bug-5970-a-conversion-stops-all-writes.md)
 - [Bug 5971: deletes free nothing in an older store](bug-5971-deletes-free-nothing-in-an-older-store.md)
+- [Bug 5972: a small rest of deleted rows waits for the pass](bug-5972-a-small-rest-waits-for-the-pass.md)
 - [Bug 6000: an export has a debit without its queued credit](bug-6000-an-export-has-a-debit-without-its-queued-credit.md)
 - [Bugs 6002 and 6006: a demo and a node overwrite a user's files](bug-6002-a-demo-and-a-node-overwrite-a-users-files.md)
 - [Bug 6003: a restore puts mail back without its bytes](bug-6003-a-restore-puts-mail-back-without-its-bytes.md)

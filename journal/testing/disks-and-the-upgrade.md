@@ -11,6 +11,7 @@ Clients wrote, replaced and deleted entities over HTTP, some in transactions ove
 | [5971](../bugs/bug-5971-deletes-free-nothing-in-an-older-store.md) | A full store of the last release freed nothing when clients deleted, so writes never resumed | Fixed |
 | [5970](../bugs/bug-5970-a-conversion-stops-all-writes.md) | A conversion could take the disk to where commits are refused | Fixed |
 | [5840](../bugs/bug-5840-an-erased-groups-record-keeps-keys.md) | An erased group's record kept keys | Fixed |
+| [5972](../bugs/bug-5972-a-small-rest-waits-for-the-pass.md) | A test of the sweep depends on the order of compactions | Open |
 
 The first two lie between two designs, each of which had been tested alone. Our first try at them showed neither, because each commit wrote to one group. A blob file then holds few groups, and goes early in a pass. They showed once each file had a hundred.
 
@@ -26,6 +27,8 @@ The first two lie between two designs, each of which had been tested alone. Our 
 | 15 nodes, with six in each of two regions. Wiped nodes handed their shards over: two at once among kills, one before a second wipe and a dark region, one before a power cut everywhere, and one whose heir was wiped | Right each time, and every node returned by itself. A backup with a retention of a minute had no gap |
 | Markers on three idle nodes with a backup, and `erase_within_s = 40` | They had left the logs after 60 s, and the unpacked tables and the manifest after 91 s, but for bug 5840 |
 | Three disks of 450 MB, filled through a gateway, and killed | Right. The refusals came and went at about half of the disk, with each compaction ([bug 5880](../bugs/bug-5880-a-compaction-uses-up-a-small-disk.md)) |
+
+After the fixes, the runs with five nodes and with markers were made again. Both were right, and the erased keys had gone.
 
 ## Smaller things that it left
 
