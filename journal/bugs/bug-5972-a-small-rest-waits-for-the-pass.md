@@ -4,10 +4,10 @@
 
 **How it showed.** `deleted_rows_stay_for_a_view_and_then_go_without_waiting_for_a_pass` waited two minutes in vain, in one run of two. It deletes 20 MB, and wants under 1 MB to be left. No answer is wrong, and erasure's limit holds.
 
-**The cause** was not traced. A pass hurries only while the rows take over 16 MB. If another compaction frees a part first, the rest is below that, and waits for the schedule.
+**The cause** was not traced. A pass hurried only while the rows took over 16 MB. If another compaction freed a part first, the rest was below that, and waited for the schedule.
 
-**The fix.** **This bug is open.** A lower `MIN_HURRIED_BYTES` is the thing to try. It gives every small store more passes, so it needs a run of all tests.
+**The fix.** That limit follows the cache, as the other sizes of a store do: it is one part in 32, from 0.5 to 16 MB. With four copies of the test on two cores, three of four had stopped at 8 to 12 MB. Now twelve of twelve pass. A rest of about 1 MB could still have too few deletions to hurry a pass.
 
 **The test** is the one above, which has been left as it was.
 
-**The cost.** None.
+**The cost.** A small store with a cache of under 512 MB makes more passes.

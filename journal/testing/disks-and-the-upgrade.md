@@ -11,7 +11,7 @@ Clients wrote, replaced and deleted entities over HTTP, some in transactions ove
 | [5971](../bugs/bug-5971-deletes-free-nothing-in-an-older-store.md) | A full store of the last release freed nothing when clients deleted, so writes never resumed | Fixed |
 | [5970](../bugs/bug-5970-a-conversion-stops-all-writes.md) | A conversion could take the disk to where commits are refused | Fixed |
 | [5840](../bugs/bug-5840-an-erased-groups-record-keeps-keys.md) | An erased group's record kept keys | Fixed |
-| [5972](../bugs/bug-5972-a-small-rest-waits-for-the-pass.md) | A test of the sweep depends on the order of compactions | Open |
+| [5972](../bugs/bug-5972-a-small-rest-waits-for-the-pass.md) | A test of the sweep depends on the order of compactions | Fixed |
 
 The first two lie between two designs, each of which had been tested alone. Our first try at them showed neither, because each commit wrote to one group. A blob file then holds few groups, and goes early in a pass. They showed once each file had a hundred.
 

@@ -30,8 +30,6 @@ const PLANNED_SHARE: f64 = 0.9;
 /// A pass hurries once one of so many entries of rows is a deletion that it could drop. Whether or not those hide anything, it
 /// then writes about as many entries for each as the last level's ordinary compaction does.
 const ENTRIES_PER_DELETION: u64 = 8;
-/// Fewer rows than this are not worth the hurry.
-const MIN_HURRIED_BYTES: u64 = 16 << 20;
 /// However small a shard is, freeing it rewrites all that is recent, and votes' syncs wait behind that. So shards
 /// that leave one after another are freed together. journal/membership/moving-shards.md
 const RECLAIM_EVERY: Duration = Duration::from_secs(60);
@@ -126,11 +124,11 @@ fn has_deletions(tables: &[Table], oldest_view: u64) -> bool {
     })
 }
 
-fn has_many_deletions(tables: &[Table], oldest_view: u64) -> bool {
+fn has_many_deletions(tables: &[Table], oldest_view: u64, least_bytes: u64) -> bool {
     let rows = || tables.iter().filter(|table| table.file.column_family_name == Family::Rows.name());
     let deletions: u64 = rows().filter(|it| it.newest <= oldest_view).map(|it| it.file.num_deletions).sum();
     deletions * ENTRIES_PER_DELETION > rows().map(|it| it.file.num_entries).sum()
-        && rows().map(Table::bytes).sum::<u64>() > MIN_HURRIED_BYTES
+        && rows().map(Table::bytes).sum::<u64>() > least_bytes
 }
 
 /// What a conversion leaves free of a disk. All regions convert at the same time, so one that reached into the reserve would
@@ -241,7 +239,8 @@ impl Sweeper<'_> {
         let is_converting = (has_blobs || !swept.is_converted) && obstacle.is_none();
         // On a disk that is nearly full, every deletion is worth a pass.
         let is_urgent = parts.is_short_of_room.load(Relaxed) && has_deletions(&tables, oldest_view);
-        self.is_hurried |= is_urgent || has_many_deletions(&tables, oldest_view);
+        self.is_hurried |=
+            is_urgent || has_many_deletions(&tables, oldest_view, parts.limits.min_hurried_bytes);
         let may_wait = !is_converting && !self.is_hurried;
         let (pass, age) = (within as f64 / 2.0, (now - swept.began) as f64);
         let wait_for = |share: f64| {
