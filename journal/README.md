@@ -175,7 +175,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 ## CPU and overload
 
 - [A backlog gets what is left](speed/a-backlog-gets-what-is-left.md). Why overload made work dearer, and why that outlasted it.
-- [A fifth of the peak](speed/a-fifth-of-the-peak.md)
+- [A fifth of the peak](speed/a-fifth-of-the-peak.md). With the peak's rate on each link, packets halved but whole machines saved little. Faults failed fewer operations, and starved machines more.
 - [A read in four steps](speed/a-read-in-four-steps.md)
 - [A share beside a nearly idle project](speed/a-share-beside-an-idle-project.md). Not fixed. One variant was fast and harmed the neighbour, and another spared it and was slow. The last is a patch, and was never run.
 - [A slow node that never recovered](speed/a-slow-node-that-never-recovered.md). A collapse that only real machines showed.

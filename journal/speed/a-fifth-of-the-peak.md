@@ -1,5 +1,7 @@
 # A fifth of the peak
 
+*With the peak's rate on each link, packets halved but whole machines saved little. Faults failed fewer operations, and starved machines more.*
+
 2027-01-10.
 
 ## The question
