@@ -131,13 +131,16 @@ impl Home {
 pub(super) struct HomeKeeper {
     node: Arc<Parts>,
     home: Mutex<Home>,
+    /// What the home becomes once the node has recovered.
+    here: Home,
     /// What [`HomeKeeper::note_if_doubled`] last found.
     was_doubled: AtomicBool,
 }
 
 impl HomeKeeper {
     pub fn new(node: Arc<Parts>, home: Home) -> HomeKeeper {
-        HomeKeeper { node, home: home.into(), was_doubled: false.into() }
+        let here = Home::here(&node.config, home.arrival);
+        HomeKeeper { node, home: home.into(), here, was_doubled: false.into() }
     }
 
     /// See [`Home::may_be_original`].
@@ -232,7 +235,6 @@ impl HomeKeeper {
     pub async fn keep(self: Arc<Self>, readiness: Arc<Readiness>) {
         let Some(me) = self.node.directory.member(self.node.id) else { return };
         let before = self.home.lock().clone();
-        let here = Home::here(&self.node.config, before.arrival);
         let original_answers = async {
             loop {
                 if let Err(why) =
@@ -249,19 +251,21 @@ impl HomeKeeper {
             return self.node.peers.expel(why);
         }
         loop {
-            if here != *self.home.lock() && self.has_recovered(&readiness).await {
-                let (here, store) = (here.clone(), self.node.store.clone());
-                let save = move || {
-                    quorate_turn::chores::note(
-                        "saving where this folder is",
-                        here.save(&store).map(|()| here),
-                    )
-                };
-                if let Ok(Some(here)) = tokio::task::spawn_blocking(save).await {
-                    *self.home.lock() = here;
-                }
-            }
+            self.settle(&readiness).await;
             self.look_at_replicas().await;
+        }
+    }
+
+    /// Keeps the present place as the folder's home, if the node has recovered there.
+    pub async fn settle(&self, readiness: &Readiness) {
+        if self.here != *self.home.lock() && self.has_recovered(readiness).await {
+            let (here, store) = (self.here.clone(), self.node.store.clone());
+            let save = move || {
+                quorate_turn::chores::note("saving where this folder is", here.save(&store).map(|()| here))
+            };
+            if let Ok(Some(here)) = tokio::task::spawn_blocking(save).await {
+                *self.home.lock() = here;
+            }
         }
     }
 

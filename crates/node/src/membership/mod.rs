@@ -155,7 +155,11 @@ impl Membership {
     /// `Ok` when all this node's replicas are in good standing and a majority is in reach; otherwise why not.
     /// Callers wait for each other, so a task that can be held up for long must not call it.
     pub async fn readiness(&self) -> Result<(), String> {
-        self.readiness.check().await
+        const MAX_WAIT_FOR_DISK: std::time::Duration = std::time::Duration::from_secs(1);
+        self.readiness.check().await?;
+        // A node that has said that it is ready must not take itself for a copy after a crash (bug 6601).
+        _ = tokio::time::timeout(MAX_WAIT_FOR_DISK, self.home.settle(&self.readiness)).await;
+        Ok(())
     }
 
     /// Whether this node has said that it is about to stop.
