@@ -111,6 +111,19 @@ pub async fn stand_in(copy: &mut Machine, peers: &[Machine]) {
     }
 }
 
+/// Bug 6601. After a crash, it would otherwise give way to any process of its name at its old address.
+#[tokio::test]
+async fn a_moved_node_has_saved_its_place_once_it_is_ready() {
+    let mut nodes = cluster().await;
+    nodes[0].kill().await;
+    let mut moved = nodes[0].duplicate();
+    stand_in(&mut moved, &nodes[1..]).await;
+    moved.becomes_ready().await;
+    moved.kill().await;
+    let home = moved.open_store().local("home").unwrap().unwrap();
+    assert_eq!(postcard::take_from_bytes::<String>(&home).unwrap().0, moved.peer());
+}
+
 /// Every region has rebooted, so no shard can recover without this node.
 #[tokio::test]
 async fn an_original_that_a_clone_has_displaced_returns_when_the_clone_is_gone() {

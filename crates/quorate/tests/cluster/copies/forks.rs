@@ -436,24 +436,6 @@ async fn live_nodes_beside_a_fork() -> ([Vec<Machine>; 2], [std::sync::Arc<Relay
     ([nodes, copies], relays)
 }
 
-/// Bug 6601.
-#[tokio::test]
-async fn copies_that_are_killed_as_soon_as_they_are_ready_stay_a_cluster_of_their_own() {
-    let mut nodes = cluster().await;
-    kill(&mut nodes).await;
-    let mut copies = Vec::from_iter(nodes.iter().map(Machine::duplicate));
-    list_as_founders(&mut copies);
-    start(&mut copies);
-    assert!(ends_up_saying(&copies[0], LOST).await);
-    salvage(&copies[0]).await;
-    all_become_ready(&copies).await;
-    kill(&mut copies).await;
-    start(&mut nodes);
-    all_become_ready(&nodes).await;
-    start(&mut copies);
-    all_become_ready(&copies).await;
-}
-
 /// Bug 3456. The gateway can reach only the one address.
 #[tokio::test]
 async fn a_gateway_keeps_out_a_fork_at_a_live_nodes_address() {
