@@ -197,6 +197,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [One admission control](speed/one-admission-control.md). One table in place of eleven limiters, and a backlog that prolonged an overload.
 - [One queue that admits by deadline](speed/one-queue-that-admits-by-deadline.md). A call waits if it will start in time, and is otherwise refused at once. A queue that keeps refusing gets short, and retries go last.
 - [One thread until it is busy, and a beat while CPU is short](speed/one-thread-until-it-is-busy.md). Waking fewer threads.
+- [Overload at `a621a51b`](speed/overload-at-a621a51b.md). An independent test compared the new admission, credit and fences with `b299f29f` on a quiet machine. Links, packets and waits have gained. Saturation, CPU and a flood's neighbours have lost.
 - [Overload](speed/overload.md). The first design of admission, partly replaced.
 - [Partitions that fold](speed/partitions-that-fold.md). A node uses only as many workers as its load needs, and their partitions share packets.
 - [Patching a listing](speed/patching-a-listing.md). After a write, a cached query runs again over only its old results and the changed rows.
