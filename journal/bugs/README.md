@@ -814,3 +814,4 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 6405: an offset goes wrong in Ruby's and PHP's later batches](bug-6405-an-offset-goes-wrong-in-later-batches.md)
 - [Bug 6600: starved machines fail more calls than they did](bug-6600-starved-machines-fail-more-calls.md)
 - [Bug 6601: a moved node is ready before it has saved its place](bug-6601-a-moved-node-is-ready-before-it-has-saved-its-place.md)
+- [Bug 6602: version 14 does less with full cores](bug-6602-version-14-does-less-with-full-cores.md)

@@ -1,6 +1,6 @@
 # Bug 2700: a gateway blames the nodes for its own machine
 
-**This bug is fixed** by [finishing first](../network/finish-before-you-begin.md) and by [sending only on credit](../network/send-only-on-credit.md), which has replaced the rules below. The peak has not been run again.
+**This bug is open in part,** since [a gateway near its limit still recovers slowly](../speed/overload-at-a621a51b.md). The rest is fixed by [finishing first](../network/finish-before-you-begin.md) and by [sending only on credit](../network/send-only-on-credit.md), which has replaced the rules below. The peak has not been run again.
 
 **How it showed.** At [the peak](../speed/the-peak.md), nine gateways fell seconds behind. The worst took over 3 cores, where the others took 1.2. Those that we read graded nodes as silent up to 110,000 times, against under 200.
 
