@@ -45,7 +45,8 @@ def parser():
     plan.add_argument("--direct", action="store_true", help="call the nodes, and not a gateway beside each generator")
     plan.add_argument("--gateway-port", type=int, default=7000, metavar="FIRST",
                       help="the gateways listen on loopback, on ports FIRST, FIRST+1, ... [7000]")
-    start = command("start", "start meters, nodes and gateways, create the cluster if it is new, and wait until ready")
+    start = command("start", "start meters, nodes and gateways, create the cluster if it is new, and wait until ready; "
+                             "flags after -- go to `quorate gateway`")
     start.add_argument("--set", action="append", default=[], metavar="KEY=VALUE",
                        help="a top-level setting of the nodes, with its value as in TOML")
     start.add_argument("--memory-mib", type=int,
@@ -87,18 +88,23 @@ def main(words):
     if not nodes and not generators:
         raise Failure("this machine has none of the addresses in the plan, so it did nothing")
     plan.results.mkdir(parents=True, exist_ok=True)
+
+    def timed(stage, action, members):
+        side_by_side(meter.timed(plan, stage, action), members)
+
     match options.command:
         case "start":
             meter.start(plan)
-            side_by_side(lambda one: one.start(options.set, options.memory_mib, options.cgroup), nodes)
+            timed("start", lambda one: one.start(options.set, options.memory_mib, options.cgroup), nodes)
             side_by_side(generator.Generator.wait_for_servers, generators)
-            side_by_side(Gateway.start, gateways)
+            side_by_side(lambda one: one.start(flags), gateways)
         case "preload":
-            side_by_side(lambda one: one.preload(flags), generators)
+            timed("preload", lambda one: one.preload(flags), generators)
         case "rest":
-            side_by_side(node.Node.rest, nodes)
+            timed("rest", node.Node.rest, nodes)
         case "run":
-            side_by_side(lambda one: one.run(options.name, options.start, flags), generators)
+            stage = f"{options.name}.{options.start}, with its read-back"
+            timed(stage, lambda one: one.run(options.name, options.start, flags), generators)
         case "stop":
             side_by_side(lambda one: one.process.stop(options.kill), gateways)
             side_by_side(lambda one: one.stop(options.kill), nodes)

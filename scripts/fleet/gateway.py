@@ -19,14 +19,14 @@ class Gateway:
         self.log: Path = plan.results / f"gateway-{plan.seed}-{self.name}.log"
         self.process = Process(self.log.with_suffix(".pid"))
 
-    def start(self) -> None:
+    def start(self, flags: list[str]) -> None:
         """Starts the gateway unless it is running, and waits until it listens."""
         plan = self.plan
         if not self.process.pid():
             nodes = ",".join(server.endpoint for server in plan.all("server") if server.index < 2)
             command = [plan.quorate, "gateway", "--nodes", nodes, "--region", self.region, "--listen", self.endpoint]
             command += ["--ca", plan.authority, "--token-file", plan.folder / "root.token"] if plan.token else []
-            self.process.start(command, self.log)
+            self.process.start(command + flags, self.log)
         give_up = time.monotonic() + LONGEST_START_SECONDS
         while not self.is_listening():
             if not self.process.pid() or time.monotonic() > give_up:

@@ -2,12 +2,17 @@
 
 import json
 import os
+import subprocess
 import sys
 import threading
 import time
 from pathlib import Path
 
+import counters
+from gateway import Gateway
 from process import Process
+
+TOP_EVERY_SECONDS = 10
 
 
 def file_of(plan, suffix):
@@ -18,6 +23,7 @@ def file_of(plan, suffix):
 def start(plan):
     meter = Process(file_of(plan, "pid"))
     if not meter.pid():
+        plan.data_root.mkdir(parents=True, exist_ok=True)
         folders = ["--plan", plan.folder, "--data", plan.data_root, "--results", plan.results]
         meter.start([sys.executable, Path(__file__).parent, *folders, "meter"], file_of(plan, "log"))
 
@@ -30,9 +36,9 @@ def record(plan, nodes, gateways):
     """Runs until it is stopped."""
     output, lock = open(file_of(plan, "jsonl"), "a", buffering=1), threading.Lock()
 
-    def each_second(source, read):
+    def each_second(source, read, period=1):
         while True:
-            time.sleep(1 - time.time() % 1)
+            time.sleep(period - time.time() % period)
             second = round(time.time())
             if readings := read():
                 with lock:
@@ -44,22 +50,49 @@ def record(plan, nodes, gateways):
         threading.Thread(target=each_second, args=("state", lambda node=node: state(node)), daemon=True).start()
     for gateway in gateways:
         threading.Thread(target=each_second, args=("gateway", lambda one=gateway: usage(one)), daemon=True).start()
-    each_second("server" if nodes else "generator", lambda name=file_of(plan, "jsonl").stem: machine(name))
+    if plan.all("generator")[0].is_local():
+        threading.Thread(target=each_second, args=("top", lambda: top(plan), TOP_EVERY_SECONDS), daemon=True).start()
+    each_second("server" if nodes else "generator", lambda: machine(plan))
 
 
-def machine(name):
-    first_line = Path("/proc/stat").read_text().partition("\n")[0]
-    user, nice, system, _idle, _iowait, irq, softirq, stolen = map(int, first_line.split()[1:9])
-    ticks = os.sysconf("SC_CLK_TCK")
-    busy = user + nice + system + irq + softirq
-    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:"))
-    segments = {way: int(values[names.index(way)]) for way in ("InSegs", "OutSegs")}
-    return {"name": name, "cpu_seconds": busy / ticks, "stolen_seconds": stolen / ticks, **segments}
+def machine(plan):
+    own = counters.processors() | counters.segments() | counters.disk(plan.data_root)
+    return {"name": file_of(plan, "jsonl").stem, **own}
 
 
 def usage(node):
-    counters = node.process.usage()
-    return counters and {"name": node.name, **counters}
+    try:
+        own = node.process.usage()
+        return own and {"name": node.name, **own, **counters.threads(own["pid"])}
+    except OSError:
+        return None  # A thread has ended meanwhile.
+
+
+def top(plan):
+    """What `quorate top` says of up to 100 gateways, by their generators' names, and as many nodes."""
+    command = [plan.quorate, "top", "--json", "--rows", "100", "--endpoint", plan.all("server")[0].endpoint]
+    command += ["--ca", plan.authority] if plan.token else []
+    asked = subprocess.run(command, capture_output=True, env=os.environ | {"QUORATE_TOKEN": plan.token or ""})
+    if asked.returncode:
+        return None
+    found, names = json.loads(asked.stdout), {Gateway(plan, it).port: it.name for it in plan.all("generator")}
+    gateways = {names.get(int(it["name"].rpartition(":")[2])): it for it in found["gateways"]}
+    return {"name": "cluster", "gateways": gateways, "nodes": found["nodes"], "findings": found["findings"]}
+
+
+def timed(plan, stage, action):
+    """The same action, which also notes when it began and ended for each member."""
+
+    def act(one):
+        began = time.time()
+        try:
+            action(one)
+        finally:
+            line = {"source": "stage", "name": stage, "member": one.member.name, "began": began, "ended": time.time()}
+            with open(file_of(plan, "stages.jsonl"), "a") as output:
+                output.write(json.dumps(line) + "\n")
+
+    return act
 
 
 def state(node):

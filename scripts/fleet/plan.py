@@ -13,6 +13,7 @@ from http.client import HTTPException
 from pathlib import Path
 
 INDEXES = Path(__file__).resolve().parents[2] / "crates/bench/index.yaml"
+REGIONS = ["us-east", "us-central", "us-west", "eu-west", "eu-east"]
 
 
 class Failure(Exception):
@@ -68,6 +69,8 @@ def read_members(path):
     for member in members:
         if not counts["generator", member.region]:
             raise Failure(f"{path} has no generator in {member.region}, so nobody would create that region's users")
+    if missing := set(REGIONS) - {member.region for member in members}:
+        raise Failure(f"{path} lacks {', '.join(sorted(missing))}, and `mail` has users in all five regions")
     return members
 
 

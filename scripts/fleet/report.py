@@ -4,47 +4,11 @@ import json
 import subprocess
 from collections import defaultdict
 
+import breakdown
 from plan import Failure
+from readings import Readings, number
 
 MIB = 1 << 20
-
-
-class Readings:
-    """All meters' lines of one plan."""
-
-    def __init__(self, plan, folder):
-        self.series = defaultdict(lambda: defaultdict(dict))
-        for path in folder.rglob(f"meter-{plan.seed}-*.jsonl"):
-            for line in path.read_text(errors="replace").splitlines():
-                try:
-                    reading = json.loads(line)
-                except ValueError:
-                    continue  # A loss of power has torn this line.
-                self.series[reading["source"]][reading["name"]][reading["second"]] = reading
-
-    def rates(self, source, counter, span):
-        """For each machine or node, how fast a counter rose while the process was running."""
-        rates = []
-        for series in self.series[source].values():
-            seen = [series[second] for second in range(span.start, span.stop + 1) if second in series]
-            steps = [(then, now) for then, now in zip(seen, seen[1:])
-                     if then.get("pid") == now.get("pid") and now[counter] >= then[counter]]
-            if seconds := sum(now["second"] - then["second"] for then, now in steps):
-                rates.append(sum(now[counter] - then[counter] for then, now in steps) / seconds)
-        return rates
-
-    def values(self, source, gauge, span):
-        """Every reading of a gauge, with its second."""
-        return [(second, reading[gauge]) for series in self.series[source].values()
-                for second, reading in series.items() if second in span and reading[gauge] is not None]
-
-    def most(self, source, gauge, span):
-        return max((value for _, value in self.values(source, gauge, span)), default=0)
-
-
-def number(value):
-    """In a report, a latency that falls among the failures is null."""
-    return "failed" if value is None else f"{value:,.0f}" if value >= 100 or value == int(value) else f"{value:.3g}"
 
 
 def latency(phase, measure):
@@ -54,7 +18,8 @@ def latency(phase, measure):
     return f"{number(found['total']['p50_ms'])} / {number(found['total']['p99_ms'])} ({regions})"
 
 
-def print_phase(phase, start, readings, node_count):
+def print_phase(plan, phase, start, readings, generators):
+    node_count = len(plan.all("server"))
     span = range(start + phase["first_second"], start + phase["first_second"] + phase["seconds"])
     totals = {measure: phase["latencies"].get(measure, {}).get("total", {}) for measure in ("write", "read")}
     writes, reads = (totals[measure].get("goodput", 0) for measure in ("write", "read"))
@@ -90,8 +55,9 @@ def print_phase(phase, start, readings, node_count):
         ("the largest node", f"{number(readings.most('node', 'resident_bytes', span) / MIB)} MiB resident, "
                              f"{number(readings.most('state', 'disk_bytes', span) / MIB)} MiB on disk, "
                              f"{number(readings.most('state', 'stale_groups', span))} stale groups"),
+        *breakdown.lines(plan, readings, span, {name: own[phase["name"]] for name, own in generators.items()}),
     ]:
-        print(f"    {label:24}{text}")
+        print(f"    {label:25}{text}")
 
 
 def print_run(plan, stem, parts, readings, folder):
@@ -103,9 +69,10 @@ def print_run(plan, stem, parts, readings, folder):
     (folder / f"{stem}.json").write_text(merged.stdout)
     report, start = json.loads(merged.stdout), int(stem.rpartition(".")[2])
     print(f"{stem}, served by {plan.server}")
+    generators = breakdown.each_generator(plan, parts)
     for phase in report["phases"]:
         if not phase["interlude"]:
-            print_phase(phase, start, readings, len(plan.all("server")))
+            print_phase(plan, phase, start, readings, generators)
     whole = range(start, start + sum(phase["seconds"] for phase in report["phases"]))
     if stale := [second for second, count in readings.values("state", "stale_groups", whole) if count >= 100]:
         print(f"  Some node had 100 or more stale groups in second {min(stale) - start}, and last in {max(stale) - start}.")
@@ -131,6 +98,7 @@ def print_runs(plan, folder, names):
     if not runs:
         raise Failure(f"{folder} has no parts of such a run of this plan")
     readings = Readings(plan, folder)
+    breakdown.print_stages(readings)
     in_order = sorted(runs, key=lambda stem: stem.rpartition(".")[2])
     if not all([print_run(plan, stem, runs[stem], readings, folder) for stem in in_order]):
         raise Failure("a run had wrong answers or is incomplete")
