@@ -14,7 +14,7 @@ And a read needs a list that a majority of reliable books has confirmed. Answers
 **The second fix.** An admin's token could still order the salvage. We had written that no disk which is left tells it from the operator's own. That is true, but access to the machine does.
 So while every shard is lost, the order needs the code from the node's log, as `vouch` does. A demo reads it there. The order covers only the shards that were lost at the look which decided this, or a caller could repeat it until the loss showed between two looks.
 
-**What is left.** Until it is revoked again, an admin's token can give the commands that need no shard: it sees the status and the tokens, and can revoke others. One that was made with `--reads-without-majority` makes snapshot reads.
+**What is left.** Until it is revoked again, an admin's token can give the commands that need no shard: it sees the status and the tokens, and can revoke others. One that was made with `--reads-without-majority` makes snapshot reads. The test is `known_issue_4970_a_token_whose_revocation_is_lost_cannot_list_the_tokens`.
 
 **The tests** are `a_salvage_of_three_lost_disks_brings_no_revoked_token_back` and `a_token_whose_revocation_is_lost_cannot_order_a_salvage`.
 

@@ -26,6 +26,7 @@ use quorate_worker::boot_clock as now;
 use serde::{Deserialize, Serialize};
 
 use crate::dates::{Date, Dates};
+use crate::informed::Informed;
 use crate::stalled::Stalls;
 use crate::{Error, disk};
 
@@ -290,14 +291,6 @@ impl WallClock {
         self.confirmed().is_some()
     }
 
-    /// Whether too few regions have been heard lately to keep the confirmation going.
-    pub fn lacks_readings(&self) -> bool {
-        let (state, now) = (self.state.lock(), now());
-        let fresh =
-            state.samples.iter().flatten().filter(|sample| is_within(VALID_FOR_US / 3, sample.taken, now));
-        fresh.count() + 1 < self.quorum.majority()
-    }
-
     /// Takes note of another region's reading, which was requested at the start of `exchange` and
     /// received at its end.
     pub fn observe(&self, region: RegionId, theirs: Reading, exchange: RangeInclusive<Instant>) {
@@ -339,6 +332,7 @@ impl WallClock {
 pub struct Clock {
     pub wall: WallClock,
     pub dates: Dates,
+    pub informed: Informed,
     node_name: String,
     pub stalls: Stalls,
 }
@@ -353,7 +347,8 @@ impl Clock {
         directory: Arc<Directory>,
     ) -> quorate_storage::Result<Arc<Clock>> {
         let wall = WallClock { directory: Some(directory), ..WallClock::new(quorum) };
-        let clock = Arc::new(Clock { wall, dates: Dates::load(store.clone())?, node_name, stalls });
+        let (dates, informed) = (Dates::load(store.clone())?, Informed::new(quorum));
+        let clock = Arc::new(Clock { wall, dates, informed, node_name, stalls });
         if let Some(times) = store.local_value(STORED_AS)? {
             clock.wall.resume(times, now());
         }
@@ -392,9 +387,10 @@ impl Clock {
 
     /// See [`Node::stamp_to_use`](crate::Node::stamp_to_use).
     pub async fn stamp_to_use(&self, deadline: std::time::Instant) -> Result<u64, Error> {
-        let stamp = self.confirmed_stamp(deadline).await?;
         let has_dates =
             || self.wall.directory.as_ref().is_some_and(|it| it.map().allows(Feature::VersionOffsets));
+        let knows_offset = || self.informed.is_recent(now()) || !has_dates();
+        let stamp = self.stamp_once(knows_offset, deadline).await?;
         if self.dates.is_usual(stamp) || !has_dates() {
             return Ok(stamp);
         }
@@ -417,7 +413,16 @@ impl Clock {
 
     /// See [`Node::confirmed_stamp`](crate::Node::confirmed_stamp).
     pub async fn confirmed_stamp(&self, deadline: std::time::Instant) -> Result<u64, Error> {
-        let stamp = self.stalls.wait_unless_cut_off(|| self.wall.confirmed(), deadline).await;
+        self.stamp_once(|| true, deadline).await
+    }
+
+    async fn stamp_once(
+        &self,
+        is_due: impl Fn() -> bool,
+        deadline: std::time::Instant,
+    ) -> Result<u64, Error> {
+        let look = || is_due().then(|| self.wall.confirmed()).flatten();
+        let stamp = self.stalls.wait_unless_cut_off(look, deadline).await;
         stamp.ok_or_else(|| Error::Unavailable {
             why: format!("no majority of the regions has confirmed the clock of {} recently", self.node_name),
             sent: false,

@@ -15,6 +15,7 @@ mod config;
 mod dates;
 mod disk;
 mod error;
+mod informed;
 mod membership;
 mod memory;
 mod node;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use quorate_entity::pb::property_filter::Operator as Op;
+use quorate_entity::weight::{Data, MAX_DECODED_BYTES, Weighed};
 use quorate_entity::{Commit, Format, GivenUp, Mutation, NOT_EMPTY, Outcome, ReadSet, erased_at, pb};
 
 use crate::build::{array, delete, embedded, filter, int, mask, query, scope, upsert};
@@ -203,21 +204,34 @@ fn a_query_from_before_its_group_was_given_up_no_longer_holds() {
     assert!(matches!(emptied.commit(observed, vec![upsert("User/ada", &[])]), Outcome::Aborted { .. }));
 }
 
+/// Adds twenty days to one property by masks, and returns how many were taken.
+fn grow(replica: &mut Replica, format: Format) -> usize {
+    let point = |n| pb::Value { exclude_from_indexes: true, ..embedded(&[("v", int(n))]) };
+    let add = |day: &i64| {
+        let days = embedded(&[(&format!("day{day}"), array((0..2000).map(point)))]);
+        let mutation = pb::Mutation {
+            property_mask: mask(&[&format!("days.day{day}")]),
+            ..upsert("User/ada", &[("days", days)])
+        };
+        matches!(commit(replica, format, START, [mutation]), Outcome::Committed(_))
+    };
+    (0..20).take_while(add).count()
+}
+
 /// Bug 5285.
 #[test]
 fn masks_cannot_make_a_property_that_no_mutation_could_carry() {
-    let days_taken = |format| {
-        let mut replica = Replica::default();
-        let point = |n| pb::Value { exclude_from_indexes: true, ..embedded(&[("v", int(n))]) };
-        let grow = |day: &i64| {
-            let days = embedded(&[(&format!("day{day}"), array((0..2000).map(point)))]);
-            let mutation = pb::Mutation {
-                property_mask: mask(&[&format!("days.day{day}")]),
-                ..upsert("User/ada", &[("days", days)])
-            };
-            matches!(commit(&mut replica, format, START, [mutation]), Outcome::Committed(_))
-        };
-        (0..20).take_while(grow).count()
-    };
-    assert_eq!([Format::Five, Format::Six].map(days_taken), [20, 15]);
+    assert_eq!([Format::Five, Format::Six].map(|format| grow(&mut Replica::default(), format)), [20, 15]);
+}
+
+#[test]
+#[should_panic(expected = "known issue 5285:")]
+fn known_issue_5285_a_property_that_grew_before_version_14_can_be_written_again() {
+    let mut replica = Replica::default();
+    assert_eq!(grow(&mut replica, Format::Five), 20);
+    let entity = prost::Message::encode_to_vec(&replica.entity("User/ada").unwrap());
+    assert!(
+        !Data::Entity.outweighs(&entity, MAX_DECODED_BYTES),
+        "known issue 5285: no mutation can carry it"
+    );
 }

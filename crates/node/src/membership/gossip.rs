@@ -25,6 +25,7 @@ use crate::peer_rpc::ControlRequest;
 
 const GOSSIP_EVERY: Duration = Duration::from_secs(1);
 const GOSSIP_TIMEOUT: Duration = Duration::from_secs(5);
+const NEWS_IS_LATE: Duration = Duration::from_millis(1800);
 /// This many silent nodes in a row are an outage, which moving shards would only make worse.
 const OUTAGE: usize = 3;
 /// With each answer, a node says where this many members are.
@@ -89,18 +90,24 @@ impl Membership {
         }
     }
 
-    /// While its neighbours abroad are silent, a node asks other nodes of their regions for the time. It
-    /// could otherwise stamp no write, not even for the shards whose majorities it can reach.
+    /// One silent neighbour holds up a round of gossip, so a node that lacks a majority's news asks its neighbours abroad again, and
+    /// then other nodes of their regions. It could otherwise stamp no write, not even for the shards whose majorities it can reach.
     pub(super) async fn seek_readings(self: Arc<Self>) {
         loop {
             tokio::time::sleep(GOSSIP_EVERY).await;
-            if self.node.clock.wall.lacks_readings() {
-                let map = self.map();
-                for region in self.node.quorum().others(self.node.id.region) {
-                    let (node, peer) =
-                        (self.clone(), active(&map, region).into_iter().choose(&mut rand::rng()));
-                    tokio::spawn(async move { node.exchange_news(peer?).await });
-                }
+            let (age, home) = (self.node.clock.informed.age(boot_clock()), self.node.id.region);
+            if age < NEWS_IS_LATE {
+                continue;
+            }
+            let map = self.map();
+            let neighbours = Vec::from_iter(self.neighbours(&map).await);
+            for region in self.node.quorum().others(home) {
+                let candidates = match age < NEWS_IS_LATE + GOSSIP_EVERY {
+                    true => Vec::from_iter(neighbours.iter().copied().filter(|it| it.region == region)),
+                    false => active(&map, region),
+                };
+                let (node, peer) = (self.clone(), candidates.into_iter().choose(&mut rand::rng()));
+                tokio::spawn(async move { node.exchange_news(peer?).await });
             }
         }
     }
@@ -119,11 +126,20 @@ impl Membership {
         if peer.region != self.node.id.region {
             self.node.clock.wall.observe(peer.region, news.clock, exchange_began..=boot_clock());
         }
+        let inform = || {
+            if peer.region != self.node.id.region {
+                self.node.clock.informed.note(peer.region, exchange_began, boot_clock());
+            }
+        };
         let (ours, deadline) = (self.map(), Instant::now() + GOSSIP_TIMEOUT);
+        if news.map_version <= ours.full_version() {
+            inform();
+        }
         if news.map_version < ours.full_version() {
             let _ = self.ask::<()>(peer, ControlRequest::AdoptMap(ours.encode()), deadline).await;
         } else if news.map_version > ours.full_version() {
             self.offer_map(&self.ask::<Bytes>(peer, ControlRequest::Map, deadline).await.ok()?).await;
+            inform();
             if news.map_version.epochs != self.map().epochs {
                 // A map that gives up what this node knows of is taken only from the system group.
                 let _ = self.current_map(deadline).await;

@@ -288,6 +288,15 @@ async fn a_token_whose_revocation_is_lost_cannot_order_a_salvage() {
     it.await_loss().await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 4970:")]
+async fn known_issue_4970_a_token_whose_revocation_is_lost_cannot_list_the_tokens() {
+    let mut it = Keeping::start(|_| {}).await;
+    let list = format!("token list --via eu-east --token {}", it.lose_a_revocation("admin").await);
+    let is_listed = crate::open::ever(async |_| it.rig.try_command(&list).status.success()).await;
+    assert!(!is_listed, "known issue 4970: a revoked token has seen the others");
+}
+
 /// Bugs 3104 and 4970.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_salvage_of_three_lost_disks_brings_no_revoked_token_back() {

@@ -3,12 +3,15 @@
 use std::time::{Duration, SystemTime};
 
 use pb::read_options::ConsistencyType;
-use quorate_lab::Region::{UsEast, UsWest};
+use quorate_lab::Fault;
+use quorate_lab::Region::{UsCentral, UsEast, UsWest};
 
 use super::clocks::{ahead_by, restart};
 use crate::build;
 use crate::client::{Client, pb};
-use crate::open::{all_of, insist};
+use crate::leases::FakeClock;
+use crate::open::{all_of, insist, three_regions};
+use crate::recovery::to_nodes;
 use crate::rig::eventually;
 use crate::spanning::{set, sum};
 
@@ -20,6 +23,18 @@ async fn commit(client: &Client, mutations: &[pb::Mutation]) -> pb::MutationResu
     let time = SystemTime::try_from(result.update_time.unwrap()).unwrap();
     assert!((before..SystemTime::now() + Duration::from_secs(2)).contains(&time), "{result:?}");
     result
+}
+
+fn has_true_time(result: &pb::MutationResult) -> bool {
+    SystemTime::try_from(result.update_time.unwrap()).unwrap() < SystemTime::now() + Duration::from_secs(2)
+}
+
+async fn follow_clocks(client: &Client) {
+    eventually("the node follows the clocks", async || {
+        let written = client.commit(None, vec![set("A", 1, 1)]).await;
+        written.is_ok_and(|it| has_true_time(&it.mutation_results[0]))
+    })
+    .await;
 }
 
 /// Bug 4603.
@@ -54,12 +69,7 @@ async fn true_times_can_be_read_exported_and_backed_up_after_a_wrong_date() {
     assert_eq!(insist(async || sum(&west, at(&wrong), "A", [1, 2]).await).await, 2);
     clock.set("+0");
     for client in [&east, &west] {
-        eventually("the node follows the clocks", async || {
-            let written = client.commit(None, vec![set("A", 1, 1)]).await.ok();
-            let time = written.and_then(|it| SystemTime::try_from(it.mutation_results[0].update_time?).ok());
-            time.is_some_and(|it| it < SystemTime::now() + Duration::from_secs(2))
-        })
-        .await;
+        follow_clocks(client).await;
     }
 
     let (first, second) = (commit(&east, &both(10)).await, commit(&west, &both(100)).await);
@@ -83,4 +93,30 @@ async fn true_times_can_be_read_exported_and_backed_up_after_a_wrong_date() {
     let folder = tempfile::TempDir::new().unwrap();
     rig.command(&format!("backup start --to file://{}", folder.path().display()));
     rig.command("backup wait");
+}
+
+/// Bug 5943.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_has_slept_through_a_rise_stamps_under_the_new_offset() {
+    let (clock, nodes) = (FakeClock::new(), ["us-east-1", "us-central-1"]);
+    let rig = three_regions(|options| nodes.iter().for_each(|node| clock.give_to(node, options))).await;
+    let (east, west) = (rig.client(UsEast), rig.client(UsWest));
+    commit(&west, &[set("A", 2, 0)]).await;
+    rig.inject(Fault::Pause { node: rig.name(UsWest) }).await;
+    let paused = tokio::time::sleep(Duration::from_secs(6));
+    to_nodes(&rig, &[UsEast, UsCentral], |node| Fault::Kill { node }).await;
+    clock.set("+1y");
+    to_nodes(&rig, &[UsEast, UsCentral], |node| Fault::Start { node }).await;
+    let wrong =
+        insist(async || east.commit(None, vec![set("A", 1, 0)]).await).await.mutation_results.remove(0);
+    assert!(!has_true_time(&wrong));
+    clock.set("+0");
+    follow_clocks(&east).await;
+    let before = commit(&east, &[set("A", 1, 1)]).await;
+    paused.await;
+
+    let (mutations, resume) = ([set("A", 3, 0)], Fault::Resume { node: rig.name(UsWest) });
+    let new_group = insist(async || west.commit(None, mutations.to_vec()).await);
+    let (after, ()) = tokio::join!(new_group, rig.inject(resume));
+    assert!(after.mutation_results[0].version > before.version && has_true_time(&after.mutation_results[0]));
 }

@@ -1,0 +1,93 @@
+//! For how long a node may have missed changes of the map.
+//!
+//! A node that has missed a rise of the [offset](quorate_entity::Offsets) would stamp its commits far too low. So it stamps none
+//! until it has compared maps with a majority again. See journal/bugs/bug-5943-a-node-that-has-missed-a-rise.md.
+
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use quorate_protocol::{Instant, PerRegion, Quorum, RegionId};
+
+/// A node that has heard no majority for this long refuses writes anyway.
+const VALID_FOR: Duration = Duration::from_secs(5);
+
+/// When a node last had a map as new as that of a majority of the regions.
+pub struct Informed {
+    quorum: Quorum,
+    /// When it last compared maps with a node of each other region, on the boot clock. Zero stands for never.
+    compared: Mutex<PerRegion<u64>>,
+    /// The moment since which it has done so with a majority, which commits read without the lock.
+    since: AtomicU64,
+}
+
+impl Informed {
+    pub fn new(quorum: Quorum) -> Informed {
+        Informed { quorum, compared: Mutex::new(quorum.each(|_| 0)), since: AtomicU64::new(0) }
+    }
+
+    /// This node has the map of a node in another region, or a newer one. It had asked for that at `asked`.
+    pub fn note(&self, region: RegionId, asked: Instant, now: Instant) {
+        // Otherwise the answer has waited out a pause.
+        if now.0.abs_diff(asked.0) < VALID_FOR.as_micros() as u64 {
+            let mut compared = self.compared.lock();
+            compared[region.index()] = now.0;
+            let mut moments = Vec::from_iter(compared.iter().map(|&it| if it <= now.0 { it } else { 0 }));
+            moments.push(now.0);
+            moments.sort_unstable();
+            self.since.store(moments[moments.len() - self.quorum.majority()], SeqCst);
+        }
+    }
+
+    /// How long ago the node last had a majority's map.
+    pub fn age(&self, now: Instant) -> Duration {
+        match self.since.load(SeqCst) {
+            _ if self.quorum == Quorum::ONE => Duration::ZERO,
+            0 => Duration::MAX,
+            since => Duration::from_micros(now.0.abs_diff(since)),
+        }
+    }
+
+    /// Whether that is recent enough to stamp a commit.
+    pub fn is_recent(&self, now: Instant) -> bool {
+        self.age(now) < VALID_FOR
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn second(number: u64) -> Instant {
+        Instant((1000 + number) * 1_000_000)
+    }
+
+    fn after(exchanges: &[(usize, u64, u64)]) -> Informed {
+        let informed = Informed::new(Quorum::FIVE);
+        for &(region, asked, answered) in exchanges {
+            informed.note(RegionId::new(region), second(asked), second(answered));
+        }
+        informed
+    }
+
+    #[test]
+    fn only_a_majority_informs_a_node() {
+        assert!(!after(&[(1, 0, 0), (1, 1, 1)]).is_recent(second(1)));
+        let informed = after(&[(1, 0, 0), (2, 1, 1), (2, 4, 4)]);
+        assert_eq!([4, 5].map(|now| informed.is_recent(second(now))), [true, false]);
+        assert!(Informed::new(Quorum::ONE).is_recent(second(0)));
+    }
+
+    #[test]
+    fn a_slow_answer_counts_unless_it_has_waited_out_a_pause() {
+        assert!(after(&[(1, 0, 4), (2, 0, 4)]).is_recent(second(8)));
+        assert!(!after(&[(1, 0, 10), (2, 0, 10)]).is_recent(second(10)));
+    }
+
+    /// The others take a second and a half to raise the offset.
+    #[test]
+    #[should_panic(expected = "known issue 5943:")]
+    fn known_issue_5943_a_node_that_was_away_for_long_enough_to_miss_a_rise_asks_first() {
+        assert!(!after(&[(1, 0, 0), (2, 0, 0)]).is_recent(second(3)), "known issue 5943: it stamps at once");
+    }
+}
