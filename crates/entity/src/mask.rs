@@ -90,6 +90,22 @@ impl PropertyPath {
         }
         Ok(value)
     }
+
+    /// The same, but `None` if a value on the way is neither an entity nor null.
+    pub fn entry_within_entities<'a, 'e>(
+        &'a self,
+        entity: &'e mut Editor<'a>,
+    ) -> Result<Option<&'e mut pb::Value>, Corrupt> {
+        let mut value = entity.property(self.first.as_bytes())?.as_ref();
+        for name in &self.rest {
+            let content = value.and_then(|it| it.value_type.as_ref());
+            if !matches!(content, None | Some(ValueType::NullValue(_) | ValueType::EntityValue(_))) {
+                return Ok(None);
+            }
+            value = child(value, name);
+        }
+        self.entry(entity).map(Some)
+    }
 }
 
 /// Makes `to` agree with `from` at the place within them that `names` lead to. `None` stands for no value.
@@ -165,6 +181,12 @@ impl Mask {
     /// Whether a mask that came from the log can be applied, in a time that is in proportion to its entities.
     pub fn is_well_formed(&self) -> bool {
         self.0.iter().all(PropertyPath::is_well_formed) && self.0.is_sorted_by_key(|path| &path.first)
+    }
+
+    /// Whether it takes the whole of the value that these names lead to.
+    pub fn lets_through(&self, names: &[&str]) -> bool {
+        let leads_there = |path: &PropertyPath| path.names().zip(names).all(|(ours, theirs)| ours == theirs);
+        self.0.iter().any(|path| path.depth() <= names.len() && leads_there(path))
     }
 
     /// Makes `to` agree with `from` in the masked properties, which may delete some.

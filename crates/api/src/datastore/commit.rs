@@ -11,7 +11,7 @@ use quorate_call::parts::commit_parts;
 use quorate_call::results::Results;
 use quorate_call::writes;
 use quorate_call::{MAX_INLINE_WEIGHT, errors};
-use quorate_entity::{Commit, Committed, Mutation, Outcome};
+use quorate_entity::{Commit, Committed, Format, Mutation, Outcome};
 use quorate_node::{Error, WRITE_LIFE};
 use quorate_protocol::{GroupId, Txn, TxnId};
 use quorate_txn::PATIENCE;
@@ -69,6 +69,11 @@ impl Call<'_> {
         }
         let is_atomic = transactional || self.handle.is_some();
         self.check_erasures(&mutations, is_atomic)?;
+        if self.router.format_of_writes() < Format::Six && mutations.iter().any(Mutation::takes_numbers) {
+            return Err(Status::failed_precondition(
+                "a commit can take a number only after `quorate cluster upgrade`. Nothing was written.",
+            ));
+        }
         let has_read_beyond = mutations.first().is_some_and(|first| self.has_read_beyond(first.group));
         let sorting = move || {
             results.take_keys(&mut mutations);

@@ -266,7 +266,7 @@ impl<R: Rows> Group<'_, R> {
         }
         let deleted = draft.revisions.iter().filter(|(_, revision)| revision.after.is_none());
         if deleted.clone().next().is_some() {
-            let deleted = deleted.map(|(row, _)| *row);
+            let deleted = deleted.map(|(row, _)| &row[..]);
             let pages = deletions::pages_after(
                 &self.rows,
                 &self.head,
@@ -281,7 +281,7 @@ impl<R: Rows> Group<'_, R> {
         self.digest_and_add(draft.version.wrapping_sub(self.head.version));
         self.head.raise(draft.version);
         if !draft.revisions.is_empty() {
-            let rows: SmallVec<[&[u8]; 8]> = draft.revisions.keys().copied().collect();
+            let rows: SmallVec<[&[u8]; 8]> = draft.revisions.keys().map(|row| &row[..]).collect();
             self.head.recent.record(&mut self.rows.changes, self.slot, now, &rows);
             self.window.follow(&self.head.recent, self.slot, &rows)?;
             self.head.written = self.slot;
@@ -290,6 +290,7 @@ impl<R: Rows> Group<'_, R> {
             self.erase()?;
         }
         for (row, revision) in draft.revisions {
+            let row = &row[..];
             if let (Some(None), Some(entity)) = (&revision.before, &revision.after) {
                 index::enlist_kind(
                     self.rows.base,

@@ -260,9 +260,18 @@ impl Commit {
 
 fn footprint(changes: &[Change]) -> Footprint {
     let mut touched = Vec::with_capacity(2 * changes.len());
+    let mut touch = |row: &[u8]| {
+        let kind = layout::split_entity_row(row).map_or(&[][..], |(kind, _)| kind);
+        touched.extend([layout::footprint(row), layout::footprint(kind)]);
+    };
     for change in changes {
-        let kind = layout::split_entity_row(&change.row).map_or(&[][..], |(kind, _)| kind);
-        touched.extend([layout::footprint(&change.row), layout::footprint(kind)]);
+        touch(&change.row);
+        // Otherwise a current read of the root would not wait for this slot.
+        if change.takes_numbers()
+            && let Ok((root, _)) = super::numbers::root_of(&change.entity)
+        {
+            touch(&root);
+        }
     }
     Footprint::of(touched)
 }
@@ -359,7 +368,8 @@ impl<'a> Body<'a> {
         let has_phase = format != Format::Four && !rest.is_empty();
         let phase: Option<Box<Phase>> = has_phase.then(|| postcard::from_bytes(rest)).transpose().ok()?;
         let needs_six = matches!(phase.as_deref(), Some(Phase::Finish(_) | Phase::Inquire(_)));
-        (format >= Format::Six || !needs_six).then_some((body, phase))
+        (format >= Format::Six || !(needs_six || body.changes().iter().any(Change::takes_numbers)))
+            .then_some((body, phase))
     }
 
     fn changes(&self) -> &[Change<'a>] {

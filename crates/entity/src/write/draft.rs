@@ -1,5 +1,6 @@
 //! Working out one transaction's mutations apart from the group's rows, because a later one may yet fail them all.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -9,15 +10,15 @@ use super::deletions::Deletions;
 use super::editor::Editor;
 use super::mutation::{Change, Precondition, Verb};
 use super::outcome::Effect;
-use super::transform::Transform;
-use super::{Format, Refusal, Subject};
+use super::transform::{self, Transform};
+use super::{Format, Refusal, Subject, numbers};
 use crate::head::Head;
 use crate::indexed::levels_of_values;
 use crate::message::Entity;
 use crate::queue::{Backlog, Letter};
 use crate::rows::continue_if;
 use crate::stored::{self, Stored};
-use crate::{Corrupt, Rows, layout, limits, weight};
+use crate::{Corrupt, Rows, layout, limits, pb, weight};
 
 /// A commit may delete many large entities, so only this much of what they held is kept in memory.
 const MAX_KEPT_BYTES: usize = 1 << 20;
@@ -28,6 +29,14 @@ pub struct Revision {
     pub before: Option<Option<Bytes>>,
     /// The row after the transaction, or `None` if the entity is deleted.
     pub after: Option<Bytes>,
+}
+
+/// The numbers that one mutation has taken.
+#[derive(Default)]
+struct Taken {
+    numbers: Vec<pb::Value>,
+    /// The mutation writes the root, and so must store the counters itself.
+    is_for_the_root: bool,
 }
 
 /// The changes that a transaction has made so far.
@@ -43,7 +52,7 @@ pub struct Draft<'a> {
     /// The record of deletions, once a precondition has needed it.
     deletions: Option<Deletions>,
     /// The entities that have changed, by the keys of their rows.
-    pub revisions: BTreeMap<&'a [u8], Revision>,
+    pub revisions: BTreeMap<Cow<'a, [u8]>, Revision>,
     /// The [letters](crate::queue) that it sends, in order.
     pub letters: Vec<Bytes>,
     /// It has the group forget which entities it has had.
@@ -94,12 +103,7 @@ impl<'a> Draft<'a> {
             return Ok(Effect::default());
         }
         let refuse = |why: fn(Subject) -> Refusal| Err(Interrupt::Refused(why(Subject::of(&change.entity))));
-        let row = match self.revisions.get(&change.row[..]) {
-            Some(revision) => revision.after.clone(),
-            None => rows.get(&change.row).map_err(Interrupt::Failed)?,
-        };
-        let bytes = row.as_ref().map_or(0, Bytes::len);
-        budget.load_to_write(bytes)?;
+        let row = self.load(rows, &change.row, budget)?;
         let current = row.as_deref().map(Stored::parse).transpose()?;
         let (version, time) = (self.version, self.version.saturating_sub(self.offset));
         let created = current.map(Stored::created).transpose()?.unwrap_or(time);
@@ -129,11 +133,64 @@ impl<'a> Draft<'a> {
             (Verb::Delete, None) => return Ok(effect),
             (Verb::Delete, Some(_)) => None,
             _ if change.is_verbatim() => Some(encode(&change.entity)),
-            _ => Some(encode(&self.edit(change, current, &mut effect, budget)?)),
+            _ => {
+                let taken = self.take_numbers(rows, change, budget)?;
+                Some(encode(&self.edit(change, current, &taken, &mut effect, budget)?))
+            }
         };
         effect.ages = after.as_ref().map(|_| (age_of_creation, 0));
-        self.revise(&change.row, row, after);
+        self.revise(&change.row[..], row, after);
         Ok(effect)
+    }
+
+    /// An entity's row as the mutations so far have left it.
+    fn load<R: Rows>(
+        &self,
+        rows: &R,
+        row: &[u8],
+        budget: &mut Budget,
+    ) -> Result<Option<Bytes>, Interrupt<R::Error>> {
+        let value = match self.revisions.get(row) {
+            Some(revision) => revision.after.clone(),
+            None => rows.get(row).map_err(Interrupt::Failed)?,
+        };
+        budget.load_to_write(value.as_ref().map_or(0, Bytes::len))?;
+        Ok(value)
+    }
+
+    /// Counts a mutation's [numbers] off in the root as it is before that mutation. A root that is missing is created.
+    #[inline(never)]
+    fn take_numbers<R: Rows>(
+        &mut self,
+        rows: &R,
+        change: &Change,
+        budget: &mut Budget,
+    ) -> Result<Taken, Interrupt<R::Error>> {
+        if !change.takes_numbers() {
+            return Ok(Taken::default());
+        }
+        let (row, only_key) = numbers::root_of(&change.entity).or(Err(Interrupt::Refused(Refusal::Garbled)))?;
+        let before = self.load(rows, &row, budget)?;
+        let current = before.as_deref().map(Stored::parse).transpose()?;
+        let entity = current.map_or(&only_key[..], |it| it.entity);
+        budget.edit(entity.len())?;
+        budget.edit_values(levels_of_values(entity))?;
+        let root = Entity::parse(entity).map_err(stored::damaged)?;
+        let mut editor = Editor::new(&root.properties);
+        let mut taken = Taken { numbers: Vec::new(), is_for_the_root: row == *change.row };
+        for (counter, _) in change.transforms.iter().filter_map(Transform::as_next) {
+            let refusal = || Interrupt::Refused(Refusal::NoNextNumber(Subject::of(entity)));
+            taken.numbers.push(numbers::count(counter, &mut editor)?.ok_or_else(refusal)?);
+        }
+        if !taken.is_for_the_root {
+            let edited = editor.encode(root.key.ok_or(stored::DAMAGED)?, entity.len() + 32);
+            let edited = self.within_limits(edited, [entity, &[]])?;
+            let time = self.version.saturating_sub(self.offset);
+            let created = current.map(Stored::created).transpose()?.unwrap_or(time);
+            let after = Stored::encode_dated(&edited, self.version, [created, time]);
+            self.revise(row, before.clone(), Some(after));
+        }
+        Ok(taken)
     }
 
     /// Fails if it would erase a group that still has an entity afterwards.
@@ -162,11 +219,11 @@ impl<'a> Draft<'a> {
     }
 
     /// Notes what becomes of an entity's row.
-    pub fn revise(&mut self, row: &'a [u8], before: Option<Bytes>, after: Option<Bytes>) {
+    pub fn revise(&mut self, row: impl Into<Cow<'a, [u8]>>, before: Option<Bytes>, after: Option<Bytes>) {
         let bytes = before.as_ref().map_or(0, Bytes::len);
         self.kept_bytes += bytes;
         let before = (bytes == 0 || self.kept_bytes <= MAX_KEPT_BYTES).then_some(before);
-        self.revisions.entry(row).or_insert(Revision { before, after: None }).after = after;
+        self.revisions.entry(row.into()).or_insert(Revision { before, after: None }).after = after;
     }
 
     /// Whether a missing entity has the version that a precondition expects. It has version 0, and also the version of
@@ -207,6 +264,7 @@ impl<'a> Draft<'a> {
         &self,
         change: &Change,
         current: Option<Stored>,
+        taken: &Taken,
         effect: &mut Effect,
         budget: &mut Budget,
     ) -> Result<Vec<u8>, Interrupt<E>> {
@@ -228,11 +286,31 @@ impl<'a> Draft<'a> {
             mask.copy(&given.properties, &mut editor)?;
         }
         effect.transformed.reserve_exact(change.transforms.len());
-        for transform in &change.transforms {
+        let takings = change.transforms.iter().filter_map(Transform::as_next).zip(&taken.numbers);
+        for ((_, place), number) in takings.clone() {
+            let value = numbers::value_at(place, &mut editor)?.ok_or(Interrupt::Refused(Refusal::Garbled))?;
+            value.value_type.clone_from(&number.value_type);
+        }
+        // Whatever the root's own mutation says of a counter, a number that it takes must not be given again.
+        for ((counter, _), number) in takings.filter(|_| taken.is_for_the_root) {
+            let value = counter.entry(&mut editor)?;
+            let exclude_from_indexes = value.exclude_from_indexes || number.exclude_from_indexes;
+            *value = pb::Value { exclude_from_indexes, ..number.clone() };
+        }
+        for transform in change.transforms.iter().filter(|it| it.as_next().is_none()) {
             effect.transformed.push(transform.apply(&mut editor, self.now.saturating_sub(self.offset))?);
         }
+        effect.transformed.extend(taken.numbers.iter().map(transform::encode));
         let edited = editor.encode(given.key.ok_or(stored::DAMAGED)?, size + 64);
-        let made_of = [&change.entity[..], current.map_or(&[], |current| current.entity)];
+        self.within_limits(edited, [&change.entity[..], current.map_or(&[], |current| current.entity)])
+    }
+
+    /// Refuses an encoded entity that edits have taken beyond a limit.
+    fn within_limits<E: From<Corrupt>>(
+        &self,
+        edited: Vec<u8>,
+        made_of: [&[u8]; 2],
+    ) -> Result<Vec<u8>, Interrupt<E>> {
         if self.format >= Format::Six && weight::has_outgrown_a_mutation(&edited, made_of) {
             return Err(Interrupt::Refused(Refusal::TooHeavy(Subject::of(&edited))));
         }

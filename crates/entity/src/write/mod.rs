@@ -9,6 +9,7 @@ mod draft;
 mod editor;
 mod intent;
 mod mutation;
+mod numbers;
 mod outcome;
 mod overlay;
 mod packing;

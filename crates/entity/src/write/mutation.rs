@@ -7,8 +7,8 @@ use quorate_protocol::{GroupId, Tenant};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::Format;
 use super::transform::Transform;
+use super::{Format, numbers};
 use crate::error::{refuse, require};
 use crate::mask::Mask;
 use crate::message::wire::{self, Field, take_field};
@@ -18,7 +18,7 @@ use crate::queue::Letter;
 use crate::validate::is_valid_entity;
 use crate::{Invalid, ParseError, Scope, codec, layout, limits, pb, stored, value};
 
-const MAX_TRANSFORMS: usize = 500;
+pub(super) const MAX_TRANSFORMS: usize = 500;
 /// A request's keys may leave out their project and database, and filling those in can make it twenty
 /// times as large. This bounds what it becomes, which is what every replica must hold and write.
 const MAX_COMMIT_BYTES: usize = 16 << 20;
@@ -261,8 +261,21 @@ impl Mutation {
             "an erasure cannot have a base version or an update time"
         );
         let mut normal = Vec::with_capacity(subject.len() + 64);
-        key.put(&mut normal, field::KEY);
-        value::normalize_properties(scope, &entity, Nesting::OUTERMOST.inner()?, &mut normal)?;
+        let mut normalize = |entity: &Entity| {
+            normal.clear();
+            key.put(&mut normal, field::KEY);
+            value::normalize_properties(scope, entity, Nesting::OUTERMOST.inner()?, &mut normal)
+        };
+        let mask = Mask::parse(given.mask.filter(|_| verb != Verb::Delete));
+        let mut takings = Vec::new();
+        // The name that asks for a number is reserved, so no other entity need be searched for it.
+        if let Err(invalid) = normalize(&entity) {
+            let room = MAX_TRANSFORMS.saturating_sub(given.transforms.len());
+            let mask = mask.as_ref().ok().and_then(Option::as_ref);
+            let (plain, found) = numbers::set_apart(subject, mask, room)?.ok_or(invalid)?;
+            normalize(&Entity::parse(&plain)?)?;
+            takings = found;
+        }
 
         require!(verb != Verb::Delete || given.transforms.is_empty(), "a delete cannot have transforms");
         require!(
@@ -271,6 +284,7 @@ impl Mutation {
         );
         let row = layout::entity_row(&key).to_vec();
         let is_letter = layout::is_letter(&row);
+        require!(!is_letter || takings.is_empty(), "the message {} cannot take a number", key.describe());
         if !is_letter {
             limits::check(&normal, Format::NEWEST)?
                 .map_err(|excess| Invalid::Argument(excess.describe(&key.describe())))?;
@@ -279,11 +293,12 @@ impl Mutation {
             row: row.into(),
             verb,
             entity: normal.into(),
-            mask: Mask::parse(given.mask.filter(|_| verb != Verb::Delete))?,
+            mask: mask?,
             transforms: given
                 .transforms
                 .iter()
                 .map(|one| Transform::parse(scope, one))
+                .chain(takings.into_iter().map(Ok))
                 .collect::<Result<_, _>>()?,
             precondition,
         };
@@ -301,6 +316,11 @@ impl Mutation {
     /// Whether it puts a letter in its group's outbox.
     pub fn sends(&self) -> bool {
         layout::is_letter(&self.change.row)
+    }
+
+    /// Whether it takes a number from its group's root.
+    pub fn takes_numbers(&self) -> bool {
+        self.change.takes_numbers()
     }
 
     /// Whether it is a delete.
@@ -399,6 +419,11 @@ impl Change<'_> {
             && is_valid_entity(&self.entity)
             && self.mask.as_ref().is_none_or(Mask::is_well_formed)
             && self.transforms.iter().all(Transform::is_well_formed)
+    }
+
+    /// Whether it takes a [number](numbers), and so writes its group's root too.
+    pub fn takes_numbers(&self) -> bool {
+        self.transforms.iter().any(|it| it.as_next().is_some())
     }
 
     /// Whether its entity is stored as it is.

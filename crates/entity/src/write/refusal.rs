@@ -76,6 +76,8 @@ pub enum Refusal {
     NotEmpty,
     /// Its masks and transforms would give an entity a property that no mutation could carry.
     TooHeavy(Subject),
+    /// It would take a number from a property of this root that is no integer, or is the largest.
+    NoNextNumber(Subject),
 }
 
 impl Refusal {
@@ -125,6 +127,11 @@ impl Refusal {
             Refusal::TooHeavy(key) => invalid(format!(
                 "after its masks and transforms, a property of {} would be more than one mutation can carry, which is about \
                  400,000 values or 30,000 embedded entities or keys. Nothing was written. Spread it over several properties.",
+                key.describe()
+            )),
+            Refusal::NoNextNumber(key) => invalid(format!(
+                "a property of {} that __next__ names holds something other than an integer, or the largest one. Nothing was \
+                 written. Set it to the last number that has been given.",
                 key.describe()
             )),
             Refusal::NotEmpty => invalid(format!("{NOT_EMPTY}. Nothing was written. Delete them all first.")),

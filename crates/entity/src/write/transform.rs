@@ -36,6 +36,9 @@ enum Action {
     Minimum,
     Append,
     Remove,
+    /// The path leads to a counter in the group's root, and the operand to the place of its [next number](super::numbers).
+    /// It needs format 6.
+    Next,
 }
 
 impl Transform {
@@ -70,6 +73,16 @@ impl Transform {
         let mut normal = Vec::with_capacity(32);
         normalize(scope, operand, nesting, &mut normal)?;
         Ok(Transform { path: PropertyPath::parse(property)?, action, operand: normal[..].into() })
+    }
+
+    /// Takes a number from this counter, for this place in the entity.
+    pub fn next(counter: PropertyPath, place: &pb::Value) -> Transform {
+        Transform { path: counter, action: Action::Next, operand: encode(place) }
+    }
+
+    /// The counter and the encoded place, if it takes a number. Such a transform is not [applied](Transform::apply) as others are.
+    pub fn as_next(&self) -> Option<(&PropertyPath, &[u8])> {
+        (self.action == Action::Next).then(|| (&self.path, &self.operand[..]))
     }
 
     /// Whether a transform that came from the log can be applied, and leaves an entity that can be stored.
@@ -115,7 +128,7 @@ impl Transform {
     }
 }
 
-fn encode(value: &pb::Value) -> ShortBytes {
+pub fn encode(value: &pb::Value) -> ShortBytes {
     value.encode_to_vec()[..].into()
 }
 

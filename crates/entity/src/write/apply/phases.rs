@@ -148,7 +148,7 @@ impl<R: Rows> Group<'_, R> {
                 self.digest(Some(&codec::checksum(&intent).to_le_bytes()));
                 self.unfinished().intent = Some(intent);
                 for (number, (row, revision)) in (0..).zip(draft.revisions) {
-                    self.put(layout::intent_row(number), Some(encode_revision(row, revision.after)))?;
+                    self.put(layout::intent_row(number), Some(encode_revision(&row, revision.after)))?;
                 }
                 for (number, letter) in (0..).zip(draft.letters) {
                     self.put(layout::held_letter_row(number), Some(letter))?;
