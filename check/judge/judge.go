@@ -46,6 +46,7 @@ const (
 	Watches          Promise = "a watch misses nothing, and reports only confirmed versions, which rise"
 	Changes          Promise = "queries by version give every change and deletion since"
 	Queues           Promise = "a message is delivered exactly if its commit applies, once and in order"
+	DenseNumbers     Promise = "the numbers that commits take rise, and have no gap and no double"
 	// Undecided is no promise of the store's. A record that cannot be judged fails too.
 	Undecided Promise = "the record can be judged"
 )

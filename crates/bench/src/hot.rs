@@ -17,6 +17,9 @@ const SLOT_MICROS: i64 = 15 * 60 * 1_000_000;
 /// The events that a read asks for: the last acknowledged, and those that may be in flight.
 const AGENDA: i64 = 20;
 const TRIES_OF_A_BOOKING: usize = 3;
+/// A delivery has the median sizes of `mail`.
+const HEADERS_BYTES: usize = 250;
+const BODY_BYTES: usize = 2048;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Style {
@@ -29,6 +32,8 @@ pub enum Style {
     Inserts,
     /// Add one to a counter, with no read.
     Increments,
+    /// Insert a message that takes the counter's next number, and its body, with no read.
+    Deliveries,
     /// Read the counter and write it back, so that any two conflict.
     Contended,
     /// The same, with every client in the region that has created the counter.
@@ -50,6 +55,8 @@ struct Knowledge {
     aborted: i64,
     /// The highest count that any answer has shown, or the last event that was acknowledged.
     highest: i64,
+    /// The number that each delivery was told.
+    told: Vec<(i64, i64)>,
 }
 
 struct Calendar {
@@ -74,7 +81,8 @@ pub async fn run(
         let calendar = Rc::new(Calendar { worker, style, root, known: RefCell::default() });
         // From the region farthest from the others: a good place for the leader has to be found.
         let create = vec![request::upsert(calendar.counter(0))];
-        calendar.worker.patient_session(HOME).put(create).await.context("cannot create the calendar")?;
+        let home = if style == Style::Deliveries { Region::UsCentral } else { HOME };
+        calendar.worker.patient_session(home).put(create).await.context("cannot create the calendar")?;
         calendar.offer(seed).await?;
         calendar.worker.drain().await?;
         calendar.worker.note_audit(calendar.audit().await);
@@ -136,6 +144,7 @@ impl Calendar {
                 session.put(vec![self.new_event(number as i64)]).await.map(|_| number as i64)
             }
             Style::Increments => self.increment(session).await,
+            Style::Deliveries => self.deliver(session, number as i64).await,
             Style::Contended | Style::ContendedAtHome => {
                 session.transact(async |session| self.add_one(session).await).await
             }
@@ -226,6 +235,43 @@ impl Calendar {
         Ok(committed.increments().next().unwrap_or(0))
     }
 
+    async fn deliver(&self, session: &mut Session<'_>, id: i64) -> Result<i64, Status> {
+        session.resends = false;
+        let key = |kind| request::child(self.root.clone(), kind, id);
+        let noise =
+            |length| request::blob(std::iter::repeat_with(|| fastrand::u8(..)).take(length).collect());
+        let message = [("uid", indexed(request::next_number("count"))), ("headers", noise(HEADERS_BYTES))];
+        let both = [entity(key("Message"), message), entity(key("Body"), [("text", noise(BODY_BYTES))])];
+        let uid =
+            session.commit_at_once(both.map(request::insert).into()).await?.increments().next().unwrap_or(0);
+        self.known.borrow_mut().told.push((id, uid));
+        Ok(uid)
+    }
+
+    /// The messages must have the numbers from 1 to the counter, each once, and each the one that its sender was told.
+    async fn audit_deliveries(&self, session: &mut Session<'_>) -> Result<()> {
+        let (transaction, mut uids) = (session.begin_read_only().await?, rustc_hash::FxHashMap::default());
+        let root = session.lookup(vec![self.root.clone()], Reading::Within(transaction.clone())).await?;
+        let count = root.rows().next().map_or(-1, |row| row.integer("count"));
+        let all = Query::new(self.root.clone(), "Message");
+        session
+            .scan(all, Reading::Within(transaction.clone()), |it| _ = uids.insert(it.id, it.integer("uid")))
+            .await?;
+        session.commit(transaction, Vec::new()).await?;
+        let mut sorted = Vec::from_iter(uids.values().copied());
+        sorted.sort_unstable();
+        if !sorted.into_iter().eq(1..=count) {
+            self.wrong(format!("its {} messages do not have the numbers from 1 to {count}", uids.len()));
+        }
+        for &(id, told) in &self.known.borrow().told {
+            match uids.get(&id) {
+                Some(&uid) if uid == told => self.worker.record.borrow_mut().audited += 1,
+                uid => self.wrong(format!("message {id} was told the number {told}, and has {uid:?}")),
+            }
+        }
+        Ok(())
+    }
+
     async fn add_one(&self, session: &mut Session<'_>) -> Result<i64, Status> {
         let transaction = session.begin().await?;
         let found = session.lookup(vec![self.root.clone()], Reading::Within(transaction.clone())).await?;
@@ -266,6 +312,9 @@ impl Calendar {
 
     async fn audit(&self) -> Result<()> {
         let mut session = self.worker.patient_session(Region::UsEast);
+        if self.style == Style::Deliveries {
+            self.audit_deliveries(&mut session).await?;
+        }
         if !matches!(self.style, Style::Events | Style::Bookings | Style::Inserts) {
             self.worker.record.borrow_mut().audited += 1;
             return Ok(self.read_counter(&mut session).await?);

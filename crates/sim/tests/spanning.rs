@@ -1,6 +1,8 @@
 //! Transactions over several groups keep their promises, and each of their rules is needed for that.
 
-use quorate_sim::spanning::{Reached, SpanRule, run_script, run_seed, run_seed_with_finishes};
+use quorate_sim::spanning::{
+    Reached, SpanRule, run_script, run_seed, run_seed_with_finishes, run_seed_with_numbers,
+};
 
 /// A script, and the harm that comes of it without the rule. `sim/src/spanning/mod.rs` has the commands.
 fn trap(rule: SpanRule) -> (&'static str, &'static str) {
@@ -187,6 +189,21 @@ fn transactions_that_their_busiest_group_decides_keep_their_promises() {
         "inquire hears Done",
         "refer hears Cancelled",
         "refer hears Committed",
+    ] {
+        assert!(reached.contains(rare), "no seed has reached this: {rare}");
+    }
+}
+
+#[test]
+fn numbers_have_no_gap_and_no_double_however_their_transactions_end() {
+    let reached = Reached::from_iter(seeds().flat_map(|seed| run_seed_with_numbers(seed).unwrap()));
+    for rare in [
+        "commit hears Blocked",
+        "commit hears Committed",
+        "decide hears Cancelled",
+        "decide hears Committed",
+        "finish hears Aborted",
+        "finish hears Committed",
     ] {
         assert!(reached.contains(rare), "no seed has reached this: {rare}");
     }

@@ -80,6 +80,24 @@ func TestMessageReachesAnotherGroup(t *testing.T) {
 	}
 }
 
+func TestCommitsTakeTheNextNumbers(t *testing.T) {
+	client, root := connect(t)
+	type next struct {
+		Counter string `datastore:"__next__"`
+	}
+	var keys []*datastore.Key
+	for range 3 {
+		key, err := client.Put(t.Context(), datastore.IncompleteKey("Message", root), &struct{ N next }{next{"N"}})
+		check(t, err)
+		keys = append(keys, key)
+	}
+	got := make([]counter, 4)
+	check(t, client.GetMulti(t.Context(), append(keys, root), got))
+	if [4]counter(got) != [4]counter{{1}, {2}, {3}, {3}} {
+		t.Fatalf("the messages and their root have %v", got)
+	}
+}
+
 func TestConflictIsRetried(t *testing.T) {
 	client, key := connect(t)
 	got := increment(t, client, key, func() {

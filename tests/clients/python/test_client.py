@@ -76,6 +76,16 @@ def test_a_transaction_sends_messages_to_another_group(client, user):
     assert (client.get(old), client.get(new)["body"]) == (None, "x" * 2000)
 
 
+def test_deliveries_from_two_regions_take_the_next_numbers(regions, client, user):
+    for name, sender in zip("cab", (client, regions[1], client), strict=True):
+        message = entity(client.key("Message", name, parent=user), uid=datastore.Entity())
+        message["uid"]["__next__"] = "last_uid"
+        sender.put(message)
+    listed = client.query(kind="Message", ancestor=user, order=["uid"]).fetch()
+    assert [(it.key.name, it["uid"]) for it in listed] == [("c", 1), ("a", 2), ("b", 3)]
+    assert client.get(user)["last_uid"] == 3
+
+
 def test_a_conflict_aborts_and_the_retry_commits(regions, client, user):
     def increment(meanwhile):
         with client.transaction(begin_later=True):

@@ -52,6 +52,12 @@ pub fn timestamp(micros: i64) -> pb::Value {
     value(ValueType::TimestampValue(prost_types::Timestamp { seconds, nanos }))
 }
 
+/// Asks for the next number from this property of the group's root.
+pub fn next_number(counter: &str) -> pb::Value {
+    let properties = [("__next__".to_owned(), text(counter))].into();
+    value(ValueType::EntityValue(pb::Entity { key: None, properties }))
+}
+
 pub fn entity<'a>(key: pb::Key, properties: impl IntoIterator<Item = (&'a str, pb::Value)>) -> pb::Entity {
     let properties = properties.into_iter().map(|(name, value)| (name.to_owned(), value)).collect();
     pb::Entity { key: Some(key), properties }

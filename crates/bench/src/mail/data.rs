@@ -139,6 +139,8 @@ pub struct Data {
     pub users: Users,
     /// The id of the message that a dark region misses. Each run has its own.
     pub missed: i64,
+    /// Every delivery takes its message's number in the commit.
+    pub numbered_deliveries: bool,
     large_bodies: bool,
     /// Keeps runs apart when they share a cluster.
     namespace: String,
@@ -152,7 +154,15 @@ impl Data {
         let letters = half_compressible(1 << 20, || random.alphanumeric()).into_iter().collect();
         let noise = half_compressible(16 << 20, || random.u8(..)).into();
         let missed = YEAR_2020 + i64::from(fastrand::u32(..));
-        Data { users, missed, large_bodies, namespace: format!("{:x}", users.seed), letters, noise }
+        Data {
+            users,
+            missed,
+            numbered_deliveries: false,
+            large_bodies,
+            namespace: format!("{:x}", users.seed),
+            letters,
+            noise,
+        }
     }
 
     /// The key of an item, for a lookup.
@@ -190,7 +200,8 @@ impl Data {
 
     /// Counts a delivery. The results begin with the origin's tally and the modification number.
     pub fn count_delivery(&self, user: u32, origin: Region) -> pb::Mutation {
-        request::increment(self.key(user, Item::User), &[TALLIES[origin.index()], "modseq", "unread", "next"])
+        let counters = [TALLIES[origin.index()], "modseq", "unread", "next"];
+        request::increment(self.key(user, Item::User), &counters[..4 - usize::from(self.numbered_deliveries)])
     }
 
     pub fn card(&self, user: u32, item: Item, tally: Tally) -> pb::Entity {

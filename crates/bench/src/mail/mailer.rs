@@ -99,6 +99,8 @@ impl Mailer {
             let phase = &worker.schedule.phases[due.phase];
             let draw = random.f64() * phase.mail_rate();
             let kind = if draw < phase.writes { Kind::some_write(random) } else { Kind::some_read(random) };
+            let kind =
+                if kind.is_delivery() && self.data.numbered_deliveries { Kind::DeliverAtOnce } else { kind };
             let Some(user) = popularity[due.phase].pick(slice, worker.home, random) else { return };
             let origin = users.origin(user, kind, random);
             match worker.origins.contains(&origin) {

@@ -61,6 +61,11 @@ pub struct MailOptions {
     /// Leave out the one body in a thousand that is 200 KB to 1 MB
     #[arg(long)]
     pub no_large_bodies: bool,
+    /// Have every delivery take its message's number in the commit, where half of them read the mailbox for it
+    #[arg(long)]
+    // This takes most of the tail of the writes away. It is off because it changes the workload, which stays fixed so that figures
+    // can be compared. Turn it on to see what an application gains from `__next__`: journal/transactions/the-next-number.md.
+    numbered_deliveries: bool,
     /// The most groups that this process preloads at a time
     #[arg(long, value_name = "N", default_value_t = 16_384)]
     preload_window: u32,
@@ -105,10 +110,12 @@ impl Mail {
     pub fn new(options: &MailOptions, seed: u32, generator: Generator) -> Result<Mail> {
         let (count, mailboxes) = (options.user_count(), options.mailboxes);
         let users = Users { seed, count, locality: !options.no_locality, mailboxes };
+        let mut data = Data::new(users, !options.no_large_bodies);
+        data.numbered_deliveries = options.numbered_deliveries;
         Ok(Mail {
             options: options.clone(),
             generator,
-            data: Arc::new(Data::new(users, !options.no_large_bodies)),
+            data: Arc::new(data),
             history: options.history.as_deref().map(History::create).transpose()?.map(Arc::new),
             fresh: true,
         })

@@ -8,7 +8,7 @@ use super::data::{Flags, Item, PAGE, Tally};
 use super::history::Access;
 use super::mailer::{Mailer, Operation};
 use super::users::Kind;
-use crate::client::request::{delete, insert, upsert};
+use crate::client::request::{delete, insert, next_number, upsert};
 use crate::client::{Found, Reading, Session, pb};
 
 /// Longer than another process keeps sending a delivery.
@@ -180,6 +180,8 @@ impl Mailer {
     }
 
     fn new_message(&self, user: u32, id: i64) -> [pb::Mutation; 2] {
-        [insert(self.data.message(user, id, Flags::NEW)), insert(self.data.body(user, id))]
+        let mut message = self.data.message(user, id, Flags::NEW);
+        message.properties.extend(self.data.numbered_deliveries.then(|| ("uid".into(), next_number("next"))));
+        [insert(message), insert(self.data.body(user, id))]
     }
 }

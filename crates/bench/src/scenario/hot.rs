@@ -54,6 +54,10 @@ enum Scenario {
     Inserts,
     /// 5,000 increments a second of one counter
     Counter,
+    /// 1,000 deliveries a second to one mailbox, each of which takes the next number
+    Deliveries,
+    /// The same while each region in turn is dark
+    DarkDeliveries,
     /// 80 read-modify-writes a second of one entity, each retried for up to 10 s
     Contended,
     /// 200 of those a second, all from one region. Try it with --provisional-reads
@@ -91,15 +95,19 @@ impl Options {
             Scenario::Bookings => self.steady(site, Style::Bookings, self.load(80.0), report).await,
             Scenario::Inserts => self.steady(site, Style::Inserts, self.load(80.0), report).await,
             Scenario::Counter => self.steady(site, Style::Increments, self.load(5000.0), report).await,
+            Scenario::Deliveries => self.steady(site, Style::Deliveries, self.load(1000.0), report).await,
+            Scenario::DarkDeliveries => {
+                self.faulty(site, Style::Deliveries, self.load(1000.0), every_darkness(), report).await
+            }
             Scenario::Contended => self.contended(site, report).await,
             Scenario::ContendedAtHome => {
                 self.steady(site, Style::ContendedAtHome, self.load(200.0), report).await
             }
             Scenario::Bursts => self.bursts(site, report).await,
             Scenario::Dark => {
-                self.faulty(site, Region::ALL.map(|region| Fault::Dark { region }), report).await
+                self.faulty(site, Style::Events, self.load(80.0), every_darkness(), report).await
             }
-            Scenario::Cuts => self.faulty(site, every_cut(), report).await,
+            Scenario::Cuts => self.faulty(site, Style::Events, self.load(80.0), every_cut(), report).await,
             Scenario::BesideMail => self.beside_mail(site, report).await,
             Scenario::Sweep => self.sweep(site, report).await,
         }
@@ -115,6 +123,7 @@ impl Options {
             Style::Bookings => "bookings",
             Style::Inserts => "inserts",
             Style::Increments => "increments",
+            Style::Deliveries => "deliveries",
             Style::Contended => "conflicting writes",
             Style::ContendedAtHome => "conflicting writes from one region",
         };
@@ -145,11 +154,13 @@ impl Options {
     async fn faulty(
         &self,
         site: &Site,
+        style: Style,
+        load: Phase,
         faults: impl IntoIterator<Item = Fault>,
         report: &mut Report,
     ) -> Result<()> {
         site.demo()?;
-        let (load, seconds) = (self.load(80.0), self.seconds.div_ceil(3));
+        let seconds = self.seconds.div_ceil(3);
         let mut phases = vec![load.interlude("warm-up", WARM_UP_SECONDS)];
         for fault in faults {
             let faulty = if let Fault::Dark { region } = fault { Some(region) } else { None };
@@ -158,7 +169,7 @@ impl Options {
             phases.push(Phase { faulty, faults: vec![(1, fault)], ..phase });
             phases.push(load.interlude("mended", seconds.div_ceil(2)).starting_with([Fault::Heal]));
         }
-        offer(site, Style::Events, phases, report).await
+        offer(site, style, phases, report).await
     }
 
     async fn beside_mail(&self, site: &Site, report: &mut Report) -> Result<()> {
@@ -205,6 +216,10 @@ impl Options {
         }
         Ok(())
     }
+}
+
+fn every_darkness() -> [Fault; 5] {
+    Region::ALL.map(|region| Fault::Dark { region })
 }
 
 fn every_cut() -> impl Iterator<Item = Fault> {

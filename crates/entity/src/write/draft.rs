@@ -169,7 +169,8 @@ impl<'a> Draft<'a> {
         if !change.takes_numbers() {
             return Ok(Taken::default());
         }
-        let (row, only_key) = numbers::root_of(&change.entity).or(Err(Interrupt::Refused(Refusal::Garbled)))?;
+        let (row, only_key) =
+            numbers::root_of(&change.entity).or(Err(Interrupt::Refused(Refusal::Garbled)))?;
         let before = self.load(rows, &row, budget)?;
         let current = before.as_deref().map(Stored::parse).transpose()?;
         let entity = current.map_or(&only_key[..], |it| it.entity);

@@ -272,9 +272,9 @@ impl Mutation {
         if let Err(invalid) = normalize(&entity) {
             let room = MAX_TRANSFORMS.saturating_sub(given.transforms.len());
             let mask = mask.as_ref().ok().and_then(Option::as_ref);
-            let (plain, found) = numbers::set_apart(subject, mask, room)?.ok_or(invalid)?;
-            normalize(&Entity::parse(&plain)?)?;
-            takings = found;
+            let numbered = numbers::set_apart(subject, mask, room)?.ok_or(invalid)?;
+            normalize(&Entity::parse(&numbered.plain)?)?;
+            takings = numbered.transforms;
         }
 
         require!(verb != Verb::Delete || given.transforms.is_empty(), "a delete cannot have transforms");

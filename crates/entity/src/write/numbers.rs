@@ -29,23 +29,31 @@ struct Search<'a> {
     transforms: Vec<Transform>,
 }
 
-/// Returns an encoded `Entity` with a placeholder for each number that it asks for, and the transforms that take those which
-/// the mask lets through. Returns `None` if it asks for none.
+/// An entity that has asked for numbers.
+pub struct Numbered {
+    /// The encoded `Entity`, with a placeholder for each.
+    pub plain: Vec<u8>,
+    /// They take those that its mask lets through.
+    pub transforms: Vec<Transform>,
+}
+
+/// Searches an encoded `Entity`, whose mutation has `room` for so many more transforms. Returns `None` if it asks for no number.
 #[inline(never)]
-pub fn set_apart(
-    entity: &[u8],
-    mask: Option<&Mask>,
-    room: usize,
-) -> Result<Option<(Vec<u8>, Vec<Transform>)>, Invalid> {
+pub fn set_apart(entity: &[u8], mask: Option<&Mask>, room: usize) -> Result<Option<Numbered>, Invalid> {
     let Ok(mut entity) = pb::Entity::decode(entity) else { return Ok(None) };
     let mut search = Search { mask, place: Vec::new(), room, has_found_any: false, transforms: Vec::new() };
     search.entity(&mut entity)?;
-    Ok(search.has_found_any.then(|| (entity.encode_to_vec(), search.transforms)))
+    Ok(search
+        .has_found_any
+        .then(|| Numbered { plain: entity.encode_to_vec(), transforms: search.transforms }))
 }
 
 impl Search<'_> {
     fn entity(&mut self, entity: &mut pb::Entity) -> Result<(), Invalid> {
-        entity.properties.iter_mut().try_for_each(|(name, value)| self.value(StringValue(name.clone()), value))
+        entity
+            .properties
+            .iter_mut()
+            .try_for_each(|(name, value)| self.value(StringValue(name.clone()), value))
     }
 
     fn value(&mut self, step: pb::value::ValueType, value: &mut pb::Value) -> Result<(), Invalid> {

@@ -20,6 +20,7 @@ mod limits;
 mod memory;
 mod mutations;
 mod naive;
+mod numbers;
 mod offsets;
 mod once;
 mod queries;

@@ -9,7 +9,7 @@ use quorate_entity::{Backlog, Commit, Heed, Holder, Intent, Outcome, Read, Recor
 use quorate_protocol::{GroupId, Txn, TxnId};
 
 use super::Reached;
-use crate::transactions::nodes::{COUNTER, Log, lookup};
+use crate::transactions::nodes::{COUNTER, Log, lookup, lookup_root};
 
 pub const GROUPS: usize = 4;
 /// The hidden group of direct callers' referrals.
@@ -79,6 +79,8 @@ pub struct Write {
     pub version: u64,
     /// In milliseconds.
     pub request_time: Option<i64>,
+    /// The number that its work has taken.
+    pub number: Option<i64>,
 }
 
 #[derive(Default)]
@@ -100,6 +102,10 @@ pub struct Groups {
     pub may_finish: bool,
     /// The group that seems busy to such a commit.
     pub busy: Option<usize>,
+    /// Whether each write takes a number.
+    pub has_numbers: bool,
+    /// A group's counter has differed from its last number after some step.
+    pub has_miscounted: bool,
 }
 
 pub fn id_of(group: usize) -> GroupId {
@@ -117,7 +123,11 @@ pub fn found(reply: &Reply) -> Option<Write> {
         _ => None,
     });
     let ValueType::IntegerValue(by) = properties.remove("n")?.value_type? else { return None };
-    Some(Write { by: by as usize, version: result.version as u64, request_time })
+    let number = properties.remove("u").and_then(|it| match it.value_type? {
+        ValueType::IntegerValue(number) => Some(number),
+        _ => None,
+    });
+    Some(Write { by: by as usize, version: result.version as u64, request_time, number })
 }
 
 /// The last of these states up to a time.
@@ -157,6 +167,10 @@ impl Groups {
         log.rows.0.iter().for_each(|(key, value)| quorate_entity::validate_row(key, value).unwrap());
         let state = found(&quorate_entity::read(&log.rows, log.slot, &lookup(group, COUNTER).1).unwrap());
         self.writes[group].extend(state.filter(|it| self.writes[group].last() != Some(it)));
+        if self.has_numbers {
+            let root = found(&quorate_entity::read(&log.rows, log.slot, &lookup_root(group)).unwrap());
+            self.has_miscounted |= root.map(|it| it.by as i64) != state.and_then(|it| it.number);
+        }
         let states = &mut self.states[group];
         if states.last().is_none_or(|last| version_of(&last.rows) != version_of(&log.rows)) {
             states.push(log.clone());

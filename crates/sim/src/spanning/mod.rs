@@ -63,21 +63,33 @@ pub fn run_script(script: &str) -> Result<Reached, String> {
 
 /// The same for random commands and deliveries.
 pub fn run_seed(seed: u64) -> Result<Reached, String> {
-    run_at_random(seed, false, false)
+    run_at_random(World::default(), seed, false, false)
 }
 
 /// The same for works that also send messages.
 pub fn run_seed_with_queues(seed: u64) -> Result<Reached, String> {
-    run_at_random(seed, true, false)
+    run_at_random(World::default(), seed, true, false)
 }
 
 /// The same for nodes that disagree about which group is busy, and now and then about whether a primary may take a Finish.
 pub fn run_seed_with_finishes(seed: u64) -> Result<Reached, String> {
-    run_at_random(seed, seed.is_multiple_of(4), true)
+    run_at_random(World::default(), seed, seed.is_multiple_of(4), true)
 }
 
-fn run_at_random(seed: u64, has_queues: bool, has_finishes: bool) -> Result<Reached, String> {
-    let (mut random, mut world) = (Rng::with_seed(seed), World::default());
+/// The same for works that take a number in each group that they write.
+pub fn run_seed_with_numbers(seed: u64) -> Result<Reached, String> {
+    let world = World::default();
+    world.groups.borrow_mut().has_numbers = true;
+    run_at_random(world, seed, seed.is_multiple_of(4), true)
+}
+
+fn run_at_random(
+    mut world: World,
+    seed: u64,
+    has_queues: bool,
+    has_finishes: bool,
+) -> Result<Reached, String> {
+    let mut random = Rng::with_seed(seed);
     let (trouble, pace) = (random.u8(..12), random.u8(3..20));
     let some = |random: &mut Rng| {
         let mut letters = Vec::from_iter(('a'..).take(GROUPS));
@@ -247,6 +259,7 @@ impl World {
         groups.reached.extend(acknowledged.map(|work| format!("{} commits", work.name)));
         oracle::judge(&self.works, &groups.writes)?;
         oracle::judge_times(&self.works, &groups)?;
+        oracle::judge_numbers(&groups)?;
         letters::judge(&self.works, &groups)?;
         let is_finished = (0..GROUPS).all(|group| groups.debts(group).is_empty());
         is_finished.then_some(groups.reached).ok_or("a group stays unfinished".into())

@@ -50,6 +50,13 @@ pub fn judge(works: &[Rc<Work>], writes: &[Vec<Write>]) -> Result<(), String> {
     Ok(())
 }
 
+/// A group's writes must have the numbers from 1 on, and its counter must always be the last of them.
+pub fn judge_numbers(groups: &Groups) -> Result<(), String> {
+    let is_dense = |writes: &Vec<Write>| (1..).zip(writes).all(|(number, it)| it.number == Some(number));
+    let holds = !groups.has_numbers || (!groups.has_miscounted && groups.writes.iter().all(is_dense));
+    holds.then_some(()).ok_or("a number is missing, or has been given twice".into())
+}
+
 /// Versions alone must tell the serial order, and the state at a time must never change once it has been read.
 pub fn judge_times(works: &[Rc<Work>], Groups { writes, cuts, .. }: &Groups) -> Result<(), String> {
     for &Write { by, version, .. } in writes.iter().flatten() {

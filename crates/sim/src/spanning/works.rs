@@ -131,7 +131,9 @@ impl Node {
         let Some(reads) = work.sealed.borrow().clone().filter(|_| !work.writes.is_empty()) else {
             return Ok(());
         };
-        let writes = work.writes.iter().map(|&group| set_with_time(group, COUNTER, work.number as i64));
+        let has_numbers = self.groups.borrow().has_numbers;
+        let writes =
+            work.writes.iter().map(|&it| set_with_time(it, COUNTER, work.number as i64, has_numbers));
         let mutations = Vec::from_iter(writes.chain(work.letters()));
         let mut table = Table::<()>::new(1);
         let open = table.begin(work.id(), Tenant::default(), Instant(0));
@@ -253,6 +255,8 @@ impl home::Home for Home<'_> {
 
     async fn send_whole(&self, group: GroupId, commit: Commit, _: usize) -> Result<Outcome, Failure<Lost>> {
         let in_doubt = |error| Failure { error, may_commit: true };
+        let has_numbers = self.0.groups.borrow().has_numbers;
+        let commit = if has_numbers { commit.in_format(quorate_entity::Format::NEWEST) } else { commit };
         loop {
             match self.0.append("commit", group, commit.clone().into_txn()).await.map_err(in_doubt)? {
                 Outcome::Blocked(holder) => _ = self.await_release(group, holder).await.map_err(in_doubt)?,

@@ -81,11 +81,19 @@ pub fn set(group: usize, entity: usize, value: i64) -> Mutation {
 }
 
 /// It also sets the property `t` to the time of the request.
-pub fn set_with_time(group: usize, entity: usize, value: i64) -> Mutation {
+/// If it `takes_a_number`, the property `u` gets the next one from the root's `n`.
+pub fn set_with_time(group: usize, entity: usize, value: i64, takes_a_number: bool) -> Mutation {
+    let of = |content| pb::Value { value_type: Some(content), ..Default::default() };
+    let next = pb::Entity {
+        key: None,
+        properties: [("__next__".into(), of(ValueType::StringValue("n".into())))].into(),
+    };
+    let mut written = holding(group, entity, value);
+    written.properties.extend(takes_a_number.then(|| ("u".into(), of(ValueType::EntityValue(next)))));
     let now = pb::property_transform::ServerValue::RequestTime.into();
     let transform_type = Some(pb::property_transform::TransformType::SetToServerValue(now));
     let property_transforms = vec![pb::PropertyTransform { property: "t".into(), transform_type }];
-    upsert(holding(group, entity, value), pb::Mutation { property_transforms, ..Default::default() })
+    upsert(written, pb::Mutation { property_transforms, ..Default::default() })
 }
 
 /// Has the `sender` set it by a message.
@@ -110,6 +118,11 @@ pub fn increment(group: usize, entity: usize) -> Mutation {
 
 pub fn lookup(group: usize, entity: usize) -> (GroupId, Read) {
     Read::lookups(scope(), vec![key(group, entity)], None).unwrap().remove(0)
+}
+
+pub fn lookup_root(group: usize) -> Read {
+    let root = pb::Key { path: key(group, 0).path[..1].into(), partition_id: None };
+    Read::lookups(scope(), vec![root], None).unwrap().remove(0).1
 }
 
 pub fn primary(group: usize) -> Primary {

@@ -59,7 +59,12 @@ impl Parser {
         let upsert = Operation::Upsert(entity);
         let mut encoded = Vec::with_capacity(upsert.encoded_len());
         upsert.encode(&mut encoded);
-        Mutation::parse_commit(Scope::new(project, database)?, [&encoded[..]], false, |_| 0)?;
+        let checked = Mutation::parse_commit(Scope::new(project, database)?, [&encoded[..]], false, |_| 0)?;
+        // A second run would take another number, and the root's own line may set the counter back.
+        anyhow::ensure!(
+            !checked.iter().any(Mutation::takes_numbers),
+            "an import cannot take a number with __next__: give the number itself"
+        );
         Ok(Parsed { upsert, origin })
     }
 
