@@ -217,9 +217,14 @@ impl Backup {
 
     fn read_tally(&self, name: &str) -> Result<Tally> {
         let missing = || self.bucket.damaged(name, "is missing");
-        let (tally, Appended((exceptions, serial)), Appended((dating, has_all_gaps)), Appended(offsets)) =
-            read(&self.bucket, name, &self.seal(name))?.ok_or_else(missing)?;
-        Ok(Tally { exceptions, serial, dating, has_all_gaps, offsets, ..tally })
+        let (
+            tally,
+            Appended((exceptions, serial)),
+            Appended((dating, has_all_gaps)),
+            Appended(offsets),
+            Appended(policies),
+        ) = read(&self.bucket, name, &self.seal(name))?.ok_or_else(missing)?;
+        Ok(Tally { exceptions, serial, dating, has_all_gaps, offsets, policies, ..tally })
     }
 
     /// The numbers of the tallies in [`WAITS`], in order. Each has all that the one before it says.
@@ -270,6 +275,7 @@ impl Backup {
                 &tally.dating,
                 tally.has_all_gaps,
                 &tally.offsets,
+                &tally.policies,
             ))
         };
         let put = |tally: &Tally| {

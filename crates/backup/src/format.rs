@@ -72,9 +72,12 @@ pub struct Tally {
     /// Its gaps include those that only the increments show, since version 12 lists none. It is appended too.
     #[serde(skip)]
     pub has_all_gaps: bool,
-    /// Those of the cluster. All other times in a backup are versions. They are appended last.
+    /// Those of the cluster. All other times in a backup are versions. They are appended too.
     #[serde(skip)]
     pub offsets: Offsets,
+    /// Those by which the cluster's entities expire. They are appended last.
+    #[serde(skip)]
+    pub policies: quorate_entity::due::Policies,
 }
 
 /// How a backup's times, which are versions, stand to what clocks show.

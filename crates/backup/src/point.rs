@@ -44,6 +44,9 @@ pub struct Seed {
     /// The old cluster's offsets.
     #[serde(default)]
     pub offsets: Offsets,
+    /// Its policies for expiry.
+    #[serde(default)]
+    pub policies: quorate_entity::due::Policies,
 }
 
 impl Origin {

@@ -13,6 +13,7 @@ mod commands;
 mod creation;
 mod directory;
 mod epoch;
+mod expiry;
 mod format;
 mod map;
 #[cfg(test)]
@@ -32,6 +33,7 @@ pub use commands::{Command, Progress, Share, retirement_notice};
 pub use creation::{Creation, CreationAnswer, CreationStep, FounderTicket};
 pub use directory::Directory;
 pub use epoch::{Epoch, Epochs, MapVersion};
+pub use expiry::{Clocks, Expiry};
 pub use map::{ClusterMap, ID_COUNTER_GROUP, Member, ONE_NODE_ONLY, Place, Role, SYSTEM_GROUP, first_holder};
 pub use moves::{Step, has_been_succeeded};
 pub use room::{DiskUse, Fullness, Room};

@@ -231,7 +231,8 @@ impl ClusterMap {
     /// Fails if the declared indexes take more than their part of the map.
     pub fn check_catalog(&self) -> Result<(), String> {
         let bytes = postcard::to_stdvec(&self.catalog).expect("indexes serialize").len()
-            + self.sections.get(PROJECT_INDEXES).map_or(0, Vec::len);
+            + self.sections.get(PROJECT_INDEXES).map_or(0, Vec::len)
+            + self.sections.get(crate::expiry::SECTION).map_or(0, Vec::len);
         if bytes > MAX_CATALOG_BYTES {
             return Err(format!(
                 "the declarations of the indexes would take {bytes} bytes, and may take {MAX_CATALOG_BYTES}. Declare \

@@ -8,6 +8,7 @@
 //! | `h` | the [head](crate::head::Head) |
 //! | `i` number \[ancestor\] values path | an [index row](crate::index::Row), local to a replica |
 //! | `i` number 0 path | the one index row of an [outsized](crate::index::Profile::has_outsized) entity |
+//! | `i` number 1 step time path | a row of the index by which entities [expire](crate::due) |
 //! | `l` number | what the group's [intent](crate::Intent) makes of one entity |
 //! | `m` sender | the position of the last [letter](crate::queue) that has come from that group |
 //! | `n` number | a letter that the intent sends |
@@ -143,6 +144,12 @@ pub fn index_prefix(number: u32) -> ShortBytes {
     row.push(INDEX);
     ordered::integer(&mut row, i64::from(number));
     row
+}
+
+/// What follows the [`index_prefix`] in the key of an index row.
+pub fn past_index_prefix(row: &[u8]) -> Option<&[u8]> {
+    let [INDEX, length @ 0x80..=0x88, rest @ ..] = row else { return None };
+    rest.get(usize::from(length - 0x80)..)
 }
 
 /// What the keys of the rows of an index's outsized entities begin with. A path follows.

@@ -48,6 +48,7 @@
 mod cached_listing;
 mod check;
 mod codec;
+pub mod due;
 mod error;
 mod given_up;
 mod head;

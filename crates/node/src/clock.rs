@@ -285,6 +285,19 @@ impl WallClock {
         self.lead.load(SeqCst)
     }
 
+    /// What the clocks that have been heard lately show, if the time is confirmed.
+    pub fn showing(&self) -> Option<quorate_cluster::Clocks> {
+        let (date, state, now) = (self.confirmed_time()?, self.state.lock(), now());
+        let recent = state.samples.iter().flatten().filter(|it| is_within(VALID_FOR_US, it.taken, now));
+        let shown = recent.clone().map(|it| (self.at_boot + now.0).saturating_add_signed(it.shown));
+        Some(quorate_cluster::Clocks {
+            date,
+            slowest: shown.fold(date.min(micros_since_1970()), u64::min),
+            are_all_heard: recent.count() + 1 == self.quorum.count(),
+            running: self.running_time(),
+        })
+    }
+
     /// Whether a majority of the regions has confirmed the time recently.
     pub fn is_settled(&self) -> bool {
         self.confirmed().is_some()

@@ -44,7 +44,8 @@ pub use config::{ClientSecurity, ClusterConfig, Config, ConfigError, Founder};
 pub use disk::{Space, has_any_store, outwait_disk, restore_store};
 pub use error::{Refused, Standby, StartError, Waiting};
 pub use membership::{
-    Created, Membership, Provenance, Upgrade, Versions, await_vacancy, create_cluster, prepare_move,
+    Created, ExpiryChange, ExpiryStatus, Membership, Provenance, Upgrade, Versions, await_vacancy,
+    create_cluster, prepare_move,
 };
 pub use node::Node;
 pub use peer_rpc::Service;

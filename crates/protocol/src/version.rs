@@ -44,6 +44,8 @@ pub enum Feature {
     Top,
     /// The map has offsets between versions and the time, and a node stores the dates that it has used.
     VersionOffsets,
+    /// The map has policies for expiry, and groups have their indexes.
+    Expiry,
 }
 
 impl Feature {

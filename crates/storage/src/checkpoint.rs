@@ -115,6 +115,9 @@ fn write(parts: &Parts, saved_metadata: &mut SavedMetadata, slack: &dyn Fn() -> 
                 rest();
             }
         }
+        shards
+            .iter()
+            .for_each(|(shard, changes)| crate::listed::add_shard(parts, &mut batch, **shard, changes));
         // Only a check that comes after the copy speaks for the copy.
         mark_broken_groups(parts, &shards)?;
         saved_metadata.update(frozen.iter().map(|(_, metadata)| metadata), &mut batch);

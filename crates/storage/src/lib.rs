@@ -17,6 +17,7 @@ mod cached;
 mod checkpoint;
 mod damage;
 mod diverged;
+mod due;
 mod engine;
 mod error;
 #[cfg(test)]
@@ -25,6 +26,7 @@ mod folder;
 mod following;
 mod group;
 mod limits;
+mod listed;
 mod maintenance;
 mod memory;
 mod moments;
@@ -43,6 +45,7 @@ pub mod zstd;
 
 pub use cached::Cached;
 pub use damage::{DamageReport, Remains, check_disk};
+pub use due::Due;
 pub use engine::Sizes;
 pub use engine::reader::Reach;
 pub use error::{Error, Result};

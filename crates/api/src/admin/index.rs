@@ -84,12 +84,17 @@ pub async fn change(
             node.membership().change_project_indexes(project, edit_own, deadline).await
         }
     };
-    changed.map_err(|error| match error {
+    changed.map_err(unchanged)?;
+    list(State(node), Query(owner)).await
+}
+
+/// The answer to a change of the map that has failed.
+pub(super) fn unchanged(error: Error) -> Refusal {
+    match error {
         Error::Invalid(why) => bad_request(format!("{why}. Nothing was changed")),
         error => (
             StatusCode::SERVICE_UNAVAILABLE,
             format!("{error}. The change may have been made. It is safe to repeat"),
         ),
-    })?;
-    list(State(node), Query(owner)).await
+    }
 }

@@ -4,6 +4,7 @@ pub(crate) mod asking;
 mod backup;
 mod cluster;
 mod diverged;
+mod expiry;
 mod group;
 mod health;
 mod index;
@@ -64,6 +65,7 @@ pub(crate) fn routes(node: &Arc<Node>) -> Router<Arc<Node>> {
         .route("/admin/diverged/{group}/give-up", post(lost::give_up))
         .route("/admin/log/{group}", get(group::log))
         .route("/admin/indexes", get(index::list).post(index::change))
+        .route("/admin/expiry", get(expiry::list).post(expiry::change))
         .merge(backup::routes())
         .merge(tokens::routes())
 }

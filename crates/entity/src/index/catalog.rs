@@ -162,6 +162,7 @@ impl Index {
 impl fmt::Display for Index {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let column = |sort: &Sort| format!("{}{}", sort.property, if sort.descending { " desc" } else { "" });
-        write!(f, "{}({})", self.kind, self.declared_columns().map(column).collect::<Vec<_>>().join(", "))
+        write!(f, "{}({})", self.kind, self.declared_columns().map(column).collect::<Vec<_>>().join(", "))?;
+        if crate::due::is_for_expiry(self) { f.write_str(" for expiry") } else { Ok(()) }
     }
 }

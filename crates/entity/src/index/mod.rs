@@ -27,7 +27,7 @@ pub use upkeep::{carry_indexes, enlist_kind, upkeep};
 pub struct Index {
     /// The kind of the entities.
     pub(crate) kind: CompactString,
-    /// The index serves queries whose ancestor is this many levels below the root.
+    /// The index serves queries whose ancestor is this many levels below the root. A depth that no key has marks an index for [expiry](crate::due).
     pub(crate) depth: u8,
     /// The properties by which the entities are sorted. The last, and only the last, is `__key__`.
     pub(crate) columns: Vec<Sort>,

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::{GroupIndex, Index, Profile, State, excerpt};
+use crate::due::{expiry_row, is_for_expiry};
 use crate::indexed::each_value;
 use crate::message::wire::{put_varint, take_bytes, take_varint, varint_size};
 use crate::query::VERSION_PROPERTY;
@@ -103,7 +104,7 @@ pub fn follows(indexes: &[GroupIndex], row: &[u8]) -> bool {
 
 impl GroupIndex {
     /// Whether writes maintain it.
-    pub(super) fn is_kept_up(&self) -> bool {
+    pub(crate) fn is_kept_up(&self) -> bool {
         self.state.kept().is_some()
     }
 
@@ -178,6 +179,10 @@ pub(super) fn rows(held: &mut GroupIndex, path: &[u8], entity: &[u8]) -> Result<
     let (keys, profile) = keys(held, path, entity)?;
     held.state.note(profile);
     let only = keys.len() == 1;
+    if is_for_expiry(&held.index) {
+        let value = Row { only, path_length: path.len(), covered: None, is_excerpt: false }.encode();
+        return Ok(EntityRows { keys, value });
+    }
     let mut excerpt = None;
     if entity.len() > MAX_COVERED_BYTES
         && !keys.is_empty()
@@ -193,6 +198,9 @@ pub(super) fn rows(held: &mut GroupIndex, path: &[u8], entity: &[u8]) -> Result<
 
 /// The keys of an entity's rows, and the profile of an index that has only this entity.
 fn keys(held: &GroupIndex, path: &[u8], entity: &[u8]) -> Result<(Several, Profile), Corrupt> {
+    if is_for_expiry(&held.index) {
+        return Ok((Several::from_iter(expiry_row(held, path, entity)?), Profile::EMPTY));
+    }
     let outsized = || {
         let key = ShortBytes::join(&[&layout::outsized_prefix(held.number), path]);
         Ok((Several::from_buf([key]), Profile { has_outsized: true, ..Profile::EMPTY }))

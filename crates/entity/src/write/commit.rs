@@ -157,6 +157,13 @@ impl Commit {
         Commit::step(holder, 4, Phase::Inquire(holder.txn)).in_format(Format::Six)
     }
 
+    /// Has a group forget the deletions and the outcomes that have had their time. It changes no entity and no version, and may be repeated.
+    pub fn tidy(id: TxnId, begun: u64, now: u64) -> Commit {
+        Commit::new(id, begun, now, ReadSet::default(), Vec::new())
+            .in_phase(Phase::Tidy)
+            .in_format(Format::Six)
+    }
+
     /// Gives a receiver the mutations of that sender's letters at these positions, at a version above theirs.
     pub(crate) fn deliver(
         sender: GroupId,
@@ -305,7 +312,7 @@ pub fn shared_version(txn: &Txn) -> Option<u64> {
         Phase::Decide(results) => Some(results.version),
         Phase::Resolve { version, .. } => version,
         Phase::Finish(finish) => Some(finish.version),
-        Phase::Lock { .. } | Phase::Clear { .. } | Phase::Inquire(_) => None,
+        Phase::Lock { .. } | Phase::Clear { .. } | Phase::Inquire(_) | Phase::Tidy => None,
     }
 }
 
@@ -338,7 +345,7 @@ pub fn dealing(txn: &Txn) -> Option<Dealing> {
         Phase::Deliver { sender, .. } => Dealing::With(vec![sender]),
         Phase::Remove(letters) => Dealing::With(letters.into_iter().map(|(receiver, _)| receiver).collect()),
         Phase::Finish(finish) => Dealing::Finishes(finish.others.into_iter().map(|it| it.0).collect()),
-        Phase::Clear { .. } | Phase::Inquire(_) => return None,
+        Phase::Clear { .. } | Phase::Inquire(_) | Phase::Tidy => return None,
     })
 }
 
@@ -358,7 +365,7 @@ impl<'a> Body<'a> {
         body.proposal.iter_mut().for_each(|it| it.offset = offset);
         let has_phase = format != Format::Four && !rest.is_empty();
         let phase: Option<Box<Phase>> = has_phase.then(|| postcard::from_bytes(rest)).transpose().ok()?;
-        let needs_six = matches!(phase.as_deref(), Some(Phase::Finish(_) | Phase::Inquire(_)));
+        let needs_six = matches!(phase.as_deref(), Some(Phase::Finish(_) | Phase::Inquire(_) | Phase::Tidy));
         (format >= Format::Six || !needs_six).then_some((body, phase))
     }
 

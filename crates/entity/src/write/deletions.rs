@@ -5,10 +5,13 @@
 //!
 //! The record is replicated, and only `apply` writes it. None of it is in the head, so a commit that deletes nothing
 //! writes none of it, and a group that has deleted nothing has none. The newest page has a row of its own, and its
-//! [`Extent`] says which full pages are kept. A commit that deletes also drops the pages that have had their time.
+//! [`Extent`] says which full pages are kept. A commit that deletes also drops the pages that have had their time,
+//! and the step `Tidy` does that in a group that is idle.
 //!
 //! Before a group's first transaction of [`Format::Six`] it has no extent. Its full pages then lie in a ring of rows,
 //! where each overwrites the oldest.
+
+pub(super) mod tidy;
 
 use std::collections::BTreeMap;
 

@@ -57,6 +57,8 @@ pub enum Phase {
     Finish(Finish),
     /// The primary tells this transaction's outcome if it has one, and changes nothing. It needs format 6.
     Inquire(TxnId),
+    /// The group forgets the deletions and the outcomes that have had their time by the proposal's stamps. It needs format 6.
+    Tidy,
 }
 
 /// What a primary that takes no lock is told of its transaction, once all other participants are locked.

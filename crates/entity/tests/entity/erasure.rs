@@ -2,8 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use quorate_entity::due::{Finding, Look};
 use quorate_entity::pb::property_filter::Operator as Op;
-use quorate_entity::{Commit, Format, GivenUp, Mutation, NOT_EMPTY, Outcome, ReadSet, erased_at, pb};
+use quorate_entity::{
+    Commit, Format, GivenUp, Mutation, NOT_EMPTY, Outcome, ReadSet, erased_at, pb, version_of,
+};
+use quorate_protocol::GroupId;
 
 use crate::build::{array, delete, embedded, filter, int, mask, query, scope, upsert};
 use crate::replica::{Replica, SECOND, START, id, listing};
@@ -220,4 +224,46 @@ fn masks_cannot_make_a_property_that_no_mutation_could_carry() {
         (0..20).take_while(grow).count()
     };
     assert_eq!([Format::Five, Format::Six].map(days_taken), [20, 15]);
+}
+
+/// Known issue 46. Some groups are still in the ring.
+#[test]
+fn an_idle_group_forgets_exactly_the_deletions_that_have_had_their_time() {
+    for seed in 0..24 {
+        let (mut random, mut replica) = (fastrand::Rng::with_seed(seed), Replica::default());
+        let (mut now, mut made, mut history) = (START, 0, BTreeMap::<u64, Vec<String>>::new());
+        let format = if seed % 3 == 0 { Format::Five } else { Format::Six };
+        for _ in 0..random.usize(1..8) {
+            now += random.choice([SECOND, DAY, 3 * DAY]).unwrap();
+            let paths = notes(made..made + random.choice([1, 3, 16, 21, 250]).unwrap());
+            made += paths.len();
+            history.insert(churn(&mut replica, format, now, &paths), paths);
+        }
+        let (group, version) = (GroupId(random.u128(..).to_be_bytes()), version_of(&replica).unwrap());
+        let finding = |replica: &Replica, now| Look { group, now, rank: 0 }.for_deletions(replica).unwrap();
+        assert!(matches!(finding(&replica, START + 30 * DAY), Finding::Later(_)));
+        for (&deleted, paths) in &history {
+            assert_eq!(finding(&replica, deleted + 37 * DAY), Finding::Work);
+            let now = deleted + 30 * DAY + 1;
+            for _ in 0..2 {
+                assert_eq!(
+                    replica.apply(&[Commit::tidy(id(replica.applied.0), now, now).into_txn()]),
+                    [Outcome::Done]
+                );
+            }
+            assert_ne!(finding(&replica, now), Finding::Work);
+            let mut later = Vec::from_iter(history.range(deleted + 1..).flat_map(|(_, it)| it.clone()));
+            later.sort();
+            assert_eq!(
+                [deleted - 1, deleted].map(|it| deleted_since(&replica, it)),
+                [None, Some(later.clone())]
+            );
+            assert_eq!(deleted_since(&replica, 0), Some(later), "{paths:?}");
+        }
+        assert_eq!((has_a_secret(&replica), pages(&replica)), (false, 0));
+        assert_eq!(
+            (finding(&replica, u64::MAX / 2), version_of(&replica).unwrap()),
+            (Finding::Nothing, version)
+        );
+    }
 }

@@ -108,6 +108,7 @@ impl Backups {
             ends: table.iter().map(|it| it.end).collect(),
             catalog: self.node.map().catalog.clone(),
             project_indexes: self.node.map().project_indexes(),
+            policies: self.node.map().expiry().policies,
             written: self.node.stamp(),
             author: self.node.config().name.clone(),
             trouble: trouble.clone(),

@@ -61,6 +61,11 @@ impl Plan {
             map.catalog.indexes.extend(seed.catalog.indexes);
             map.set_project_indexes(seed.project_indexes);
             map.set_offsets(&seed.offsets);
+            // The cluster may have been restored for the sake of entities that have expired.
+            map.set_expiry(&quorate_cluster::Expiry {
+                policies: seed.policies.paused(),
+                ..Default::default()
+            });
             map.sections.insert(Origin::SECTION.into(), seed.origin.encode());
         }
         map.check_catalog()?;

@@ -32,8 +32,9 @@ pub fn load_map(store: &Store, shards: u16) -> Result<Option<ClusterMap>, Error>
 pub fn save_map(store: &Store, map: &ClusterMap) -> Result<(), Error> {
     store.raise_version(map.cluster_version)?;
     store.set_sends_zstd(map.allows(Feature::ZstdPagesAndBackups));
-    store
-        .set_catalog(quorate_entity::Catalog { of_projects: map.project_indexes(), ..map.catalog.clone() })?;
+    let mut catalog = quorate_entity::Catalog { of_projects: map.project_indexes(), ..map.catalog.clone() };
+    map.expiry().policies.add_indexes(&mut catalog);
+    store.set_catalog(catalog)?;
     store.set_local(STORED_AS, &map.encode())
 }
 

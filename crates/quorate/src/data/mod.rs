@@ -10,7 +10,7 @@ pub mod log;
 pub mod notation;
 pub mod progress;
 pub mod restore;
-mod tree;
+pub mod tree;
 pub mod watch;
 mod window;
 mod writer;

@@ -156,6 +156,8 @@ pub fn run(args: Args) -> Result<()> {
     }
     ensure!(newer == 0 || args.keep_newer || args.discard_newer, "nothing was restored: {choice}");
     differences.retain(|it| args.discard_newer || !it.is_newer());
+    crate::operator::ttl::check_none_expired(&client, project, differences.iter().flat_map(|it| &it.past))
+        .context("nothing was restored")?;
     differences.iter().for_each(|it| _ = in_place.remove(&it.key.encode_to_vec()));
     let mut way_back = None;
     if !differences.is_empty() {

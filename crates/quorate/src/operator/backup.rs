@@ -154,6 +154,7 @@ impl RestoreFrom {
                 catalog: tally.catalog,
                 project_indexes: tally.project_indexes,
                 offsets: tally.offsets,
+                policies: tally.policies,
             })
         };
         check().map(Some).context("nothing was restored")

@@ -7,6 +7,7 @@ pub mod prepare_move;
 pub mod restore_store;
 pub mod status;
 pub mod top;
+pub mod ttl;
 pub mod verify;
 pub mod vouch;
 

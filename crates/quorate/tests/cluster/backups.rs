@@ -2,6 +2,7 @@
 
 mod dates;
 mod erasures;
+mod expiry;
 mod faults;
 mod moves;
 mod outages;

@@ -27,6 +27,7 @@
 //! | `meta`    | `node/swept`               | `Swept`: how far the sweep of the tables has come      |
 //! | `meta`    | `node/scrubbed`            | the time up to which the scrubber has done its work    |
 //! | `meta`    | `node/local/`, name        | whatever the node keeps under that name                |
+//! | `meta`    | 0xff, shard, key           | nothing: see `listed.rs`                               |
 
 use std::ops::Range;
 
@@ -236,6 +237,10 @@ pub fn stopped_key(group: GroupId) -> Vec<u8> {
 
 pub fn unfinished_key(group: GroupId) -> Vec<u8> {
     [UNFINISHED, &group.0].concat()
+}
+
+pub fn listed_key(shard: Shard, key: &[u8]) -> Vec<u8> {
+    [&[u8::MAX][..], &shard.0.to_be_bytes(), key].concat()
 }
 
 pub fn local_key(name: &str) -> Vec<u8> {

@@ -406,6 +406,7 @@ impl<'a> Decided<'a> {
         drop(displaced);
         if self.needs_upkeep {
             parts.indexer.want(parts, group, None);
+            parts.memory_of(group).note_unbuilt_index(group);
         }
         let digests_before = digests_before.into_iter().map(|(digest, _)| digest).collect();
         Ok(Advanced {

@@ -40,6 +40,7 @@ pub struct ShardChanges {
     pub is_cleared: bool,
     /// They are boxed, because these tables grow anew after each cut.
     pub groups: FxHashMap<GroupId, Box<GroupChanges>>,
+    pub listed: crate::listed::ListedChanges,
 }
 
 /// One partition's changes.

@@ -97,6 +97,8 @@ pub struct Memory {
     /// For the shards that a backup follows, the groups whose states have been written since it last asked.
     pub moved: FxHashMap<Shard, FxHashSet<GroupId>>,
     pub windows: Windows,
+    /// No due list has an entry before its second here. One that has yet to be read is missing.
+    pub due_from: FxHashMap<(Shard, quorate_entity::due::List), u64>,
     /// This partition's own copy, so that workers share no reference count.
     pub catalog: Arc<Catalog>,
 }
@@ -128,6 +130,7 @@ impl Memory {
             locked: FxHashMap::default(),
             moved: FxHashMap::default(),
             windows,
+            due_from: FxHashMap::default(),
             catalog: Arc::default(),
         }
     }

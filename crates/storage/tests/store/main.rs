@@ -7,6 +7,7 @@ mod cached_rows;
 mod checkpoints;
 mod damage;
 mod deleted_rows;
+mod due;
 mod failing_disk;
 mod fixture;
 mod forecasts;

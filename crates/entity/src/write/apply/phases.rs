@@ -8,6 +8,7 @@ use quorate_protocol::{GroupId, Txn, TxnId};
 
 use super::{Group, Step, hash_of};
 use crate::write::commit::Proposal;
+use crate::write::deletions::tidy::pages_after_tidy;
 use crate::write::draft::Draft;
 use crate::write::intent::{Finish, Holder, Intent, Phase, Record, Unfinished, Waiter, encode_revision};
 use crate::write::{Committed, Format, Interrupt, Outcome, Refusal};
@@ -53,6 +54,7 @@ impl<R: Rows> Group<'_, R> {
                 Some(self.deliver(sender, &positions, parcel)?)
             }
             (Some(Phase::Remove(letters)), Some(removal)) => Some(self.remove(&letters, removal)?),
+            (Some(Phase::Tidy), Some(step)) => Some(self.tidy(begun, step.now)?),
             (Some(_), _) => Some(Refusal::Garbled.encode(Format::Five)),
             (None, None) => {
                 self.unfinished().stop_waiting_for(txn.id);
@@ -67,6 +69,15 @@ impl<R: Rows> Group<'_, R> {
         };
         self.head.unfinished.take_if(|it| it.is_empty());
         Ok(if outcome.is_some() { Break(outcome) } else { Continue(()) })
+    }
+
+    /// An intent need not keep this out, because its conditions have been checked already.
+    fn tidy(&mut self, begun: u64, now: u64) -> Step<Bytes, R> {
+        let pages = pages_after_tidy(&self.rows, &self.head, now, &mut self.budget)?;
+        pages.values().for_each(|page| self.digest(page.as_deref()));
+        self.rows.changes.extend(pages);
+        self.head.dedup.expire(&mut self.rows, begun).map_err(Interrupt::Failed)?;
+        Ok(Outcome::Done.encode())
     }
 
     pub(super) fn unfinished(&mut self) -> &mut Unfinished {
