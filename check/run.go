@@ -79,6 +79,7 @@ func (r run) examineEndpoints(ctx context.Context) error {
 			return fmt.Errorf("the survivor %q has no endpoint", region)
 		}
 	}
+	r.hostile = strings.ReplaceAll(r.hostile, hostile.Expiries, "") // The check sets no policy in a cluster of yours.
 	clients, err := r.connect(nodes)
 	if err != nil {
 		return err
@@ -138,6 +139,11 @@ func (r run) examineDemo(ctx context.Context) error {
 	}
 	if err := storms.VaryWorkers(r.partitions); err != nil {
 		return err
+	}
+	if strings.Contains(r.hostile, hostile.Expiries) {
+		if err := cluster.Command("ttl", hostile.Policy...); err != nil {
+			return err
+		}
 	}
 	clients, err := r.connect(storms.Nodes())
 	if err != nil {

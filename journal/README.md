@@ -98,6 +98,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Crates for routing and transactions](transactions/crates-for-routing-and-transactions.md). Nodes, gateways and the simulator share that code.
 - [Deletions are remembered by time, and a group can be erased](transactions/deletions-by-time-and-erasure.md)
 - [Every path that answers or checks a read](transactions/every-path-of-a-read.md). Which function proves each answer current, confirmed and free of locks.
+- [Expiry, and the lists of groups that are due](transactions/expiry-and-the-due-lists.md)
 - [Knowing that an answer was read](transactions/knowing-that-an-answer-was-read.md)
 - [Libraries that repeat commits use a gateway](transactions/libraries-that-repeat-commits-use-a-gateway.md). A node refuses the commits that their library may send twice, unless an operator allows them.
 - [A node has one commit function](transactions/one-commit-function.md). The same steps for a gateway, a direct caller and a commit without an id.

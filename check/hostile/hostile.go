@@ -46,6 +46,7 @@ var kinds = []kind{
 	{"stored-cursors", storedCursors, 1},
 	{"mirrors", mirrors, 6},
 	{"queues", queues, 6},
+	{Expiries, expiries, 2},
 	{"unfinished-cursors", unfinishedCursors, 0},
 	{"dear-queries", dearQueries, 0},
 	{"dear-transactions", dearTransaction, 0},

@@ -46,6 +46,7 @@ const (
 	Watches          Promise = "a watch misses nothing, and reports only confirmed versions, which rise"
 	Changes          Promise = "queries by version give every change and deletion since"
 	Queues           Promise = "a message is delivered exactly if its commit applies, once and in order"
+	Expiry           Promise = "an entity is deleted once it has expired, and no other"
 	// Undecided is no promise of the store's. A record that cannot be judged fails too.
 	Undecided Promise = "the record can be judged"
 )

@@ -17,7 +17,7 @@ Every question about what was forgotten has an answer that existed already: `OUT
 
 | Option | Why not, or why |
 |---|---|
-| A step `Tidy`, which a list of due groups sends | It would also empty the records of idle groups. But it needs a new index in every store, a sender, and a sweep for the groups that have deletions today. Expiry needs that list too, so it waits for that. **Until then an idle group keeps its keys until it next deletes, or is erased** |
+| A step `Tidy`, which a list of due groups sends | It would also empty the records of idle groups. But it needs a new index in every store, a sender, and a sweep for the groups that have deletions today. Expiry needs that list too, so it waits for that. It [came with that](expiry-and-the-due-lists.md) |
 | The deleting commit drops old pages itself | Chosen. It reads an old page only once that is due, since the newest page notes the oldest one's version. A commit that deletes nothing reads and writes what it did before |
 | A million deletions, as first designed | Each batch of `__deleted__` makes rows for all deletions since its version, so the work is quadratic. A search by bisection would mend that only for the plain order of versions. The limit is 65,536, and such a query's batches hold 2 MiB in place of 1,000 results. An erasure then also fits in one slot |
 | An erasure as a step of its own, with a method of its own | Google's clients could not order it. As a mutation it needs no new message, token or retry rule |

@@ -4,6 +4,7 @@ mod dates;
 mod erasures;
 mod expiry;
 mod faults;
+mod managed;
 mod moves;
 mod outages;
 mod procedures;

@@ -1,4 +1,4 @@
-//! One line of an import: decoding it, moving it to its new project, and checking it as a node will.
+//! One entity of an import: decoding it, moving it to its new project, and checking it as a node will.
 
 use std::collections::BTreeSet;
 
@@ -9,12 +9,13 @@ use quorate_entity::pb::value::ValueType;
 use quorate_entity::{Mutation, Scope, pb};
 use quorate_json::Form;
 
+use crate::data::notation::show_key;
 use crate::data::tree::check_complete;
 
 /// The parts of a partition, in the order that the arrays here have.
 pub const DIMENSIONS: [&str; 3] = ["project", "database", "namespace"];
 
-/// Turns lines into upserts.
+/// Turns lines and records into upserts.
 pub struct Parser {
     /// What each dimension of the keys becomes, unless it stays.
     pub destination: [Option<String>; 3],
@@ -43,7 +44,21 @@ impl Parser {
                     error.to_string().replace("at line 1 column", "at column")
                 )
             })?;
-        let mut entity = pb::Entity::decode(&encoded[..])?;
+        self.check(pb::Entity::decode(&encoded[..])?)
+    }
+
+    /// The same for a record of Datastore's export. It is `None` for an entity of Datastore's own, such as a statistic.
+    pub fn parse_record(&self, record: &[u8]) -> Result<Option<Parsed>> {
+        let entity = super::older::decode(record)?;
+        let kind = entity.key.as_ref().and_then(|key| key.path.last()).map_or("", |last| &last.kind);
+        if kind.starts_with("__") && kind.ends_with("__") {
+            return Ok(None);
+        }
+        let name = entity.key.as_ref().map(show_key).unwrap_or_default();
+        self.check(entity).context(name).map(Some)
+    }
+
+    fn check(&self, mut entity: pb::Entity) -> Result<Parsed> {
         let key = entity.key.as_mut().context("the entity has no key")?;
         // A second run would give it another id, and so make a copy of it.
         check_complete(key)?;

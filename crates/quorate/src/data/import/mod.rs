@@ -2,12 +2,15 @@
 
 mod entity;
 mod lines;
+mod managed;
+mod older;
+mod records;
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::{self, IsTerminal, Seek, SeekFrom};
+use std::io::{self, IsTerminal, Read, Seek, SeekFrom};
 use std::os::fd::AsFd;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use quorate_entity::pb::mutation::Operation;
@@ -17,33 +20,49 @@ use serde_json::json;
 use super::Common;
 use super::progress::{Progress, count};
 use super::writer::Writer;
-use crate::output::say;
+use crate::output::{remark, say};
 use entity::{DIMENSIONS, Parsed, Parser};
 use lines::Lines;
+use managed::Export;
+use records::Records;
 
 const BYTES_AT_ONCE: usize = 1 << 20;
 
-/// Write the entities of a file from `quorate export`, and reserve their ids.
+/// Write the entities of a file from `quorate export`, or of Datastore's managed export, and reserve their ids.
 ///
-/// Each line has one entity in Datastore's JSON form, and replaces the entity of its key. So it is safe to
-/// run an interrupted import again. The entities go into --project, and keep their database and namespace
-/// unless those are named too. If a file has a bad line, nothing is written. A pipe can be read only once,
-/// so the lines before a bad one are written.
+/// A file from `quorate export` has one entity in Datastore's JSON form on each line. Each entity replaces that
+/// of its key, so it is safe to run an interrupted import again. The entities go into --project, and keep their
+/// database and namespace unless those are named too. If a file has a bad entity, nothing is written. A pipe can
+/// be read only once, so the entities before a bad one are written.
 #[derive(clap::Args)]
 pub struct Args {
-    /// A file of JSON lines [default: standard input]
+    /// A file of JSON lines, or the folder of a managed export, or one of its files [default: standard input]
     file: Option<PathBuf>,
     #[command(flatten)]
     common: Common,
 }
 
+/// What is imported.
+enum Input {
+    /// A file, with the place at which it begins, unless it is a pipe.
+    One(File, Option<u64>),
+    Managed(Export),
+}
+
+/// One pass through the input.
+struct Pass<'a> {
+    parser: &'a Parser,
+    origins: Origins,
+    /// How many entities of Datastore's own it has left out.
+    left_out: u64,
+    /// Is given the upserts in order, many at a time, and how much of the input has been read.
+    take: &'a mut dyn FnMut(Vec<Operation>, f64) -> Result<()>,
+}
+
 pub fn run(Args { file, common }: Args) -> Result<()> {
-    let (name, input) = match file.filter(|file| file != "-") {
-        Some(file) => (file.display().to_string(), File::open(file)),
-        None => ("standard input".into(), io::stdin().as_fd().try_clone_to_owned().map(File::from)),
-    };
-    let mut input = &input.with_context(|| format!("cannot read {name}"))?;
-    ensure!(!input.is_terminal(), "name a file to import, or pipe one in");
+    let file = file.filter(|file| file != "-");
+    let name = file.as_ref().map_or("standard input".into(), |file| file.display().to_string());
+    let input = Input::open(file.as_deref(), &name)?;
     quorate_entity::Scope::new(&common.project, &common.partition().database_id)?;
     let mut parser = Parser {
         destination: [Some(common.project.clone()), common.database.clone(), common.namespace.clone()],
@@ -51,64 +70,149 @@ pub fn run(Args { file, common }: Args) -> Result<()> {
     };
     let (client, mut progress, mut total) = (common.target.connect()?, Progress::new(), None);
 
-    if let Ok(start) = input.stream_position() {
-        let (checked, length) = (total.insert(0), input.metadata()?.len());
+    if !matches!(input, Input::One(_, None)) {
+        let checked = total.insert(0);
         parser.databases = Some(BTreeSet::new());
-        let checking = read(input, &parser, |upserts| {
+        let checking = input.read(&parser, &mut |upserts, share| {
             *checked += upserts.len() as u64;
-            progress.show("checked", *checked, Some({ input }.stream_position()? as f64 / length as f64));
+            progress.show("checked", *checked, Some(share));
             Ok(())
         });
-        parser.databases =
-            Some(checking.flatten().with_context(|| format!("nothing was imported from {name}"))?);
-        input.seek(SeekFrom::Start(start))?;
+        let whole = checking
+            .flatten()
+            .and_then(|(databases, left_out)| input.check_count(*checked + left_out).map(|()| databases));
+        parser.databases = Some(whole.with_context(|| format!("nothing was imported from {name}"))?);
     }
-    let mut verdict = Ok(());
+    let mut verdict = Ok(0);
     let writing = Writer::run(&client, &common.project, |writer| {
-        verdict = read(input, &parser, |upserts| {
+        let mut write = |upserts, _| {
             progress.show(
                 "imported",
                 writer.written(),
                 total.map(|total| writer.written() as f64 / total as f64),
             );
             writer.add_all(upserts)
-        })?
-        .map(drop);
+        };
+        verdict = input.read(&parser, &mut write)?.map(|(_, left_out)| left_out);
         Ok(())
     });
     drop(progress);
     let imported = writing.context("the import is incomplete, and can be run again")?.entities;
-    verdict.with_context(|| format!("the import of {name} has stopped after {}", count(imported)))?;
+    let left_out =
+        verdict.with_context(|| format!("the import of {name} has stopped after {}", count(imported)))?;
+    if left_out > 0 {
+        remark!("Left out {} of Datastore's own kinds, such as statistics.", count(left_out));
+    }
     match common.json {
         true => say!("{}", json!({ "imported": imported })),
         false => say!("imported {} into project {}", count(imported), common.project),
     }
 }
 
-/// Hands the upserts to `take` in order, many at a time, and returns the databases that they came from.
-/// The outer error is that of `take`, and the inner one the input's.
-fn read(
-    input: &File,
-    parser: &Parser,
-    mut take: impl FnMut(Vec<Operation>) -> Result<()>,
-) -> Result<Result<BTreeSet<String>>> {
-    let (mut lines, mut origins) = (Lines::new(input), Origins::default());
-    loop {
-        let some = match lines.take(BYTES_AT_ONCE) {
-            Ok(some) if !some.is_empty() => some,
-            end => return Ok(end.map(|_| origins.databases)),
-        };
-        let parsed: Vec<_> =
-            some.into_par_iter().map(|(number, line)| (number, parser.parse(&line))).collect();
-        let mut upserts = Vec::with_capacity(parsed.len());
-        let verdict = parsed.into_iter().try_for_each(|(number, parsed)| {
-            let checked =
-                parsed.and_then(|Parsed { upsert, origin }| origins.check(parser, origin).map(|()| upsert));
-            checked.map(|upsert| upserts.push(upsert)).with_context(|| format!("line {number}"))
-        });
-        take(upserts)?;
-        if let Err(error) = verdict {
-            return Ok(Err(error));
+impl Input {
+    fn open(path: Option<&Path>, name: &str) -> Result<Input> {
+        if let Some(export) = path.map(Export::at).transpose()?.flatten() {
+            return Ok(Input::Managed(export));
+        }
+        let file = path.map_or_else(|| io::stdin().as_fd().try_clone_to_owned().map(File::from), File::open);
+        let mut file = file.with_context(|| format!("cannot read {name}"))?;
+        ensure!(!file.is_terminal(), "name a file to import, or pipe one in");
+        let start = file.stream_position().ok();
+        Ok(Input::One(file, start))
+    }
+
+    /// Fails if the input should have more entities than these.
+    fn check_count(&self, found: u64) -> Result<()> {
+        let Input::Managed(Export { entities, .. }) = self else { return Ok(()) };
+        ensure!(
+            found >= *entities,
+            "the export should have {}, and its files have {found}. Copy it again",
+            count(*entities)
+        );
+        Ok(())
+    }
+
+    /// Makes a pass, and returns the databases that the entities came from, and how many were left out. The outer error is that of
+    /// `take`, and the inner one the input's.
+    fn read(
+        &self,
+        parser: &Parser,
+        take: &mut dyn FnMut(Vec<Operation>, f64) -> Result<()>,
+    ) -> Result<Result<(BTreeSet<String>, u64)>> {
+        let mut pass = Pass { parser, origins: Origins::default(), left_out: 0, take };
+        let mut verdict = Ok(());
+        match self {
+            Input::One(file, start) => {
+                start.map(|start| { file }.seek(SeekFrom::Start(start))).transpose()?;
+                let length = file.metadata()?.len() as f64;
+                verdict =
+                    pass.read(file, false, &|| { file }.stream_position().unwrap_or(0) as f64 / length)?;
+            }
+            Input::Managed(Export { files, .. }) => {
+                for (done, path) in files.iter().enumerate() {
+                    let share = || done as f64 / files.len() as f64;
+                    let read = File::open(path)
+                        .map_or_else(|error| Ok(Err(error.into())), |file| pass.read(&file, true, &share))?;
+                    verdict = read.with_context(|| path.display().to_string());
+                    if verdict.is_err() {
+                        break;
+                    }
+                }
+            }
+        }
+        Ok(verdict.map(|()| (pass.origins.databases, pass.left_out)))
+    }
+}
+
+impl Pass<'_> {
+    /// Reads one file, which has lines unless it `has_records` or begins with one.
+    fn read(&mut self, file: &File, has_records: bool, share: &dyn Fn() -> f64) -> Result<Result<()>> {
+        let (mut start, parser) = (Vec::new(), self.parser);
+        if let Err(error) = file.take(records::HEADER_BYTES as u64).read_to_end(&mut start) {
+            return Ok(Err(error.into()));
+        }
+        let input = start.chain(file);
+        if has_records || records::is_log(&start) {
+            let mut records = Records::new(input);
+            self.read_all(
+                "record",
+                || records.take(BYTES_AT_ONCE),
+                |record| parser.parse_record(record),
+                share,
+            )
+        } else {
+            let mut lines = Lines::new(input);
+            self.read_all("line", || lines.take(BYTES_AT_ONCE), |line| parser.parse(line).map(Some), share)
+        }
+    }
+
+    fn read_all(
+        &mut self,
+        unit: &str,
+        mut next: impl FnMut() -> Result<Vec<(u64, Vec<u8>)>>,
+        parse: impl Fn(&[u8]) -> Result<Option<Parsed>> + Sync,
+        share: &dyn Fn() -> f64,
+    ) -> Result<Result<()>> {
+        loop {
+            let some = match next() {
+                Ok(some) if !some.is_empty() => some,
+                end => return Ok(end.map(drop)),
+            };
+            let parsed: Vec<_> =
+                some.into_par_iter().map(|(number, bytes)| (number, parse(&bytes))).collect();
+            let mut upserts = Vec::with_capacity(parsed.len());
+            let mut add = |parsed: Option<Parsed>| {
+                self.left_out += u64::from(parsed.is_none());
+                let Some(Parsed { upsert, origin }) = parsed else { return Ok(()) };
+                self.origins.check(self.parser, origin).map(|()| upserts.push(upsert))
+            };
+            let verdict = parsed.into_iter().try_for_each(|(number, parsed)| {
+                parsed.and_then(&mut add).with_context(|| format!("{unit} {number}"))
+            });
+            (self.take)(upserts, share())?;
+            if verdict.is_err() {
+                return Ok(verdict);
+            }
         }
     }
 }

@@ -104,7 +104,7 @@ async fn what_is_restored_does_not_expire_until_an_operator_says_so() {
     drop(server);
 
     desk.run("rm -r quorate-data");
-    let _server = desk.serve(&format!("--restore-from {url} --restore-time {before}"));
+    let _server = desk.serve(&format!("--restore-from {url} --time {before}"));
     assert!(desk.run("quorate ttl list").contains("paused"));
     desk.deliver("--project shop", 3, "due", -DAY);
     desk.run("quorate ttl set --project shop Message.expires --within 10s --now");

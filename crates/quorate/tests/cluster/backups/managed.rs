@@ -1,0 +1,68 @@
+//! Importing Datastore's managed export.
+
+use quorate_entity::put_bytes;
+
+use super::Desk;
+
+fn field(number: u32, parts: &[&[u8]]) -> Vec<u8> {
+    let mut encoded = Vec::new();
+    put_bytes(&mut encoded, number, parts);
+    encoded
+}
+
+/// A file with these records, which all fit in its first block.
+fn log(records: &[Vec<u8>]) -> Vec<u8> {
+    let whole = |record: &Vec<u8>| {
+        let fragment = [&[1], &record[..]].concat();
+        let checksum = crc32c::crc32c(&fragment).rotate_right(15).wrapping_add(0xa282_ead8);
+        [&checksum.to_le_bytes()[..], &(record.len() as u16).to_le_bytes(), &fragment].concat()
+    };
+    records.iter().flat_map(whole).collect()
+}
+
+/// An entity that has a name and a greeting. Its path's element is a protobuf group.
+fn entity(kind: &str, name: &str) -> Vec<u8> {
+    let path = field(14, &[&[0x0b], &field(2, &[kind.as_bytes()]), &field(4, &[name.as_bytes()]), &[0x0c]]);
+    let greeting =
+        field(14, &[&field(3, &[b"greeting"]), &field(5, &[&field(3, &[b"hello ", name.as_bytes()])])]);
+    [field(13, &[&field(13, &[b"s~old"]), &path]), greeting].concat()
+}
+
+/// Bug 6055.
+#[test]
+fn a_managed_export_is_imported_whole_or_not_at_all() {
+    let desk = Desk::new();
+    let _server = desk.serve("");
+    desk.run("mkdir -p export/all/kinds");
+    let write =
+        |name: &str, bytes: &[u8]| std::fs::write(desk.path().join("export").join(name), bytes).unwrap();
+    desk.refuses("quorate import export", "has no file *.overall_export_metadata");
+    let part = field(1, &[&field(2, &[b"all/kinds/all.export_metadata"]), &[0x18, 4]]);
+    write("today.overall_export_metadata", &log(&[b"3".into(), part]));
+    let names = ["output-0", "output-1", "output-2"].map(|name| field(2, &[name.as_bytes()]));
+    write("all/kinds/all.export_metadata", &field(2, &[&names.concat()]));
+    write("all/kinds/output-0", &log(&[entity("User", "ada"), entity("__Stat_Total__", "all")]));
+    write("all/kinds/output-1", &[]);
+    desk.refuses("quorate import export", "output-2 is missing");
+
+    let last = log(&[entity("User", "bob"), entity("User", "eve")]);
+    for (length, words) in
+        [(last.len() / 2, "should have 4 entities"), (last.len() - 1, "output-2: record 2 is cut short")]
+    {
+        write("all/kinds/output-2", &last[..length]);
+        desk.refuses("quorate import export", words);
+    }
+    assert_eq!(desk.run("quorate export"), "");
+
+    write("all/kinds/output-2", &last);
+    let imports = ["export", "export/all/kinds", "export/today.overall_export_metadata"]
+        .map(|path| format!("quorate import {path} 2>&1"));
+    for said in imports.map(|line| desk.run(&line)) {
+        assert!(said.contains("imported 3 entities") && said.contains("Left out 1 entity"), "{said}");
+    }
+    assert!(desk.run("quorate get User/bob").contains("hello bob"));
+    assert!(
+        desk.run("cat export/all/kinds/output-2 | quorate import --project piped")
+            .contains("imported 2 entities")
+    );
+}
