@@ -250,6 +250,10 @@ impl<R: Rows> Group<'_, R> {
         let pages = deletions::pages_after_erasure(&self.rows, &self.head, &mut self.budget)?;
         pages.values().for_each(|page| self.digest(page.as_deref()));
         self.rows.changes.extend(pages);
+        self.forget_recent_changes()
+    }
+
+    fn forget_recent_changes(&mut self) -> Step<(), R> {
         let last_change = self.head.recent.last_slot();
         self.head.recent.forget_all(&mut self.rows.changes, last_change);
         Ok(self.window.follow(&self.head.recent, self.slot, &[])?)

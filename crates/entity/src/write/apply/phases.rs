@@ -8,7 +8,7 @@ use quorate_protocol::{GroupId, Txn, TxnId};
 
 use super::{Group, Step, hash_of};
 use crate::write::commit::Proposal;
-use crate::write::deletions::tidy::pages_after_tidy;
+use crate::write::deletions::tidy::{forgettable_from, pages_after_tidy};
 use crate::write::draft::Draft;
 use crate::write::intent::{Finish, Holder, Intent, Phase, Record, Unfinished, Waiter, encode_revision};
 use crate::write::{Committed, Format, Interrupt, Outcome, Refusal};
@@ -77,6 +77,9 @@ impl<R: Rows> Group<'_, R> {
         pages.values().for_each(|page| self.digest(page.as_deref()));
         self.rows.changes.extend(pages);
         self.head.dedup.expire(&mut self.rows, begun).map_err(Interrupt::Failed)?;
+        if forgettable_from(self.head.version) <= now {
+            self.forget_recent_changes()?;
+        }
         Ok(Outcome::Done.encode())
     }
 
