@@ -119,7 +119,9 @@ func examine(t *testing.T, b bug, kinds ...string) *exam.Exam {
 
 func TestACorrectStorePasses(t *testing.T) {
 	// The stand-in has only Datastore's API. The judges of watches, queues, numbers and expiry have tests of their own.
-	ofDatastore := slices.DeleteFunc(hostile.Names(), func(kind string) bool { return kind == "mirrors" || kind == "queues" || kind == "numbers" || kind == hostile.Expiries })
+	ofDatastore := slices.DeleteFunc(hostile.Names(), func(kind string) bool {
+		return kind == "mirrors" || kind == "queues" || kind == "numbers" || kind == hostile.Expiries
+	})
 	for _, kinds := range [][]string{nil, ofDatastore} {
 		e := examine(t, none, kinds...)
 		for _, finding := range e.Findings {

@@ -803,6 +803,7 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bugs 6008, 6001 and 6005: a cache hides a bad block from every check](bug-6008-a-cache-hides-a-bad-block-from-every-check.md)
 - [Bug 6052: a deleted user's keys can be listed](bug-6052-a-deleted-users-keys-can-be-listed.md)
 - [Bug 6053: emptying the trash makes every device begin again](bug-6053-emptying-the-trash-makes-devices-begin-again.md)
+- [Bug 6055: Datastore's managed export cannot be imported](bug-6055-datastores-export-is-refused.md)
 - [Bug 6100: a gateway that falls behind stays down](bug-6100-a-gateway-that-falls-behind-stays-down.md)
 - [Bug 6104: a narrow link before a gateway carries only expired calls](bug-6104-a-narrow-link-before-a-gateway-carries-nothing.md)
 - [Bug 6150: each call of a large cluster has its own packets](bug-6150-each-call-of-a-large-cluster-has-its-own-packets.md)
