@@ -3,7 +3,7 @@
 # Everything uses the release profile, so that RocksDB is compiled once. The simulator is kept
 # apart from the rest: it turns on the protocol's planted bugs, which no binary of ours may have.
 
-.PHONY: build fast demo mail mail-server dist quick test soak journal checker check setup-lint setup-test compile-tests install-console install-clients
+.PHONY: build fast demo mail mail-server dist quick test soak audit journal checker check setup-lint setup-test compile-tests install-console install-clients
 .PHONY: lint lint-rust lint-scripts lint-js lint-go test-go test-rust test-crashes test-floods test-sim test-check test-planted-bugs test-console test-clients test-mail test-chart
 
 export PATH := $(CURDIR)/target/tools/bin:$(PATH)
@@ -57,6 +57,10 @@ soak: setup-test ## long runs, which take about an hour
 	cargo test $(PRODUCT) --test cluster -- --ignored twenty_thousand
 	@# Four times as many tests at once as the cores can carry.
 	cargo nextest run $(PRODUCT) --test cluster --test api --test-threads $$((4 * $$(nproc)))
+
+audit: ## known vulnerabilities in our dependencies; needs the network, so it is not part of CI
+	command -v cargo-audit || cargo install --quiet --locked --root target/tools cargo-audit@0.22.1
+	cargo audit
 
 journal: ## the journal's index
 	scripts/journal_index.py

@@ -48,7 +48,7 @@ def start(pod, spec, container):
         source.mkdir(exist_ok=True)
         script += [f"mkdir -p {path}", f"mount --bind {source} {path}"]
     script.append("exec " + shlex.join(container["command"]))
-    env = {it["name"]: it.get("value", pod) for it in container.get("env", [])}
+    env = {it["name"]: it.get("value", pod).replace("$(MEMORY_MIB)", "8192") for it in container.get("env", [])}
     command = ["unshare", "--mount", "sh", "-ec", "\n".join(script)]
     with open(f"{pod}.log", "a") as log:
         processes.append(subprocess.Popen(command, env=os.environ | env, stderr=log))
@@ -86,7 +86,7 @@ def main():
     run(*in_pod, "cluster", "create", "--config", "/run/quorate/node.toml")
 
     known = ",".join(f"{HOSTS[it]}:{PORTS[it][1]}" for it in REGIONS)
-    spec = render("us-east", "Deployment", "application.image=app,application.secret=app", f"application.nodes={{{known}}}")
+    spec = render("us-east", "Deployment", "application.image=app,application.secret=app,application.gateway.port=8079", f"application.nodes={{{known}}}")
     start("app", spec, spec["initContainers"][0])
     api = f"http://{spec['containers'][0]['env'][0]['value']}/v1/projects/mail"
     keys = [{"path": [{"kind": "User", "name": name}]} for name in ["ada", "bob"]]

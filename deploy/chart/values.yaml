@@ -23,7 +23,7 @@ data: { size: 100Gi, storageClass: null }
 # journal/membership/a-counter-that-moves.md.
 counter: { durable: false, size: 1Gi, storageClass: null }
 
-# A node sizes its cache by its limit of memory. It cannot see a request, so without a limit it gets `cache_mib = 1024`.
+# A node sizes its caches by its limit of memory, or else by its request.
 resources:
   requests: { cpu: 4, memory: 8Gi }
 nodeSelector: {}
@@ -37,3 +37,5 @@ application:
   nodes: []
   # Holds `token` and ca.pem.
   secret: ""
+  # The sidecar listens on this port of the pod's loopback.
+  gateway: { port: 8080, resources: { requests: { cpu: 500m, memory: 256Mi } } }

@@ -24,9 +24,11 @@ spec:
             - --ca=/etc/quorate/ca.pem
             - --token-file=/etc/quorate/token
             - --list=/run/quorate/commits
+            - --listen=127.0.0.1:{{ .gateway.port }}
             - --log-json
+          resources: {{ toJson .gateway.resources }}
           # It listens only on loopback, which the kubelet's own probes cannot reach.
-          startupProbe: { exec: { command: [bash, -c, ": </dev/tcp/127.0.0.1/8080"] }, periodSeconds: 1, failureThreshold: 60 }
+          startupProbe: { exec: { command: [bash, -c, ": </dev/tcp/127.0.0.1/{{ .gateway.port }}"] }, periodSeconds: 1, failureThreshold: 60 }
           securityContext: { allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: { drop: [ALL] } }
           volumeMounts:
             - { name: files, mountPath: /etc/quorate, readOnly: true }
@@ -35,7 +37,7 @@ spec:
         - name: application
           image: {{ quote .image }}
           env:
-            - { name: DATASTORE_EMULATOR_HOST, value: "127.0.0.1:8080" }
+            - { name: DATASTORE_EMULATOR_HOST, value: "127.0.0.1:{{ .gateway.port }}" }
       volumes:
         - { name: files, secret: { secretName: {{ required "set `application.secret`" .secret }}, defaultMode: 288 } }
         # The commit list must outlive a restart of the gateway's container.

@@ -68,8 +68,10 @@ spec:
           env:
             - { name: POD, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
             {{- $settings := .Values.settings }}
-            {{- if not (or (dig "limits" "memory" "" (default dict .Values.resources)) (contains "cache_mib" $settings)) }}
-            {{- $settings = print "cache_mib = 1024\n" $settings }}
+            {{- $resources := default dict .Values.resources }}
+            {{- if and (dig "requests" "memory" "" $resources) (not (dig "limits" "memory" "" $resources)) (not (contains "memory_mib" $settings)) }}
+            - { name: MEMORY_MIB, valueFrom: { resourceFieldRef: { resource: requests.memory, divisor: 1Mi } } }
+            {{- $settings = print "memory_mib = $(MEMORY_MIB)\n" $settings }}
             {{- end }}
             {{- if .Values.counter.durable }}
             {{- $settings = print "durable_counter_dir = '/var/lib/quorate-counter'\n" $settings }}

@@ -53,6 +53,7 @@ mod room;
 mod salvage;
 mod scans;
 mod serve;
+mod sites;
 mod slips;
 mod spanning;
 mod surroundings;
