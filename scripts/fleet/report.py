@@ -47,7 +47,8 @@ def print_phase(plan, phase, start, readings, generators):
         ("generators' lateness", latency(phase, "lateness").partition(" (")[0]),
         ("nodes", cpu("node") + ("" if metered == node_count else f"; ONLY {metered} OF {node_count} WERE METERED")),
         ("their whole machines", f"{cpu('server')}; at most {number(stolen)} cores stolen from one"),
-        ("their TCP segments", f"{segments('InSegs')} received and {segments('OutSegs')} sent for an operation"),
+        ("their TCP segments", f"{segments('InSegs')} received and {segments('OutSegs')} sent for an operation, "
+                               "with those of any tunnel"),
         ("gateways", cpu("gateway")),
         ("generators' machines", cpu("generator")),
         ("all nodes' disks", f"{disk('read_bytes', writes + reads)} bytes read for an operation, "

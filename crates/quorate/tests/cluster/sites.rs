@@ -30,6 +30,11 @@ async fn a_site_is_replaced_under_traffic() {
     let replacement = async {
         let mut new_site = ["us-east-2", "us-east-3"].map(|name| newcomer(name, &machines[1..]));
         new_site.iter_mut().for_each(|machine| machine.start());
+        eventually("both have joined", async || {
+            let list = machines[1].order("cluster list").await.unwrap_or_default();
+            new_site.iter().all(|machine| list.contains(&machine.name))
+        })
+        .await;
         machines[1].order("cluster add us-east-2 us-east-3").await.unwrap();
         machines[1].order("cluster drain us-east-1").await.unwrap();
         machines[0].stop().await;
