@@ -54,6 +54,8 @@ const LONGEST_COMING_BACK: f64 = 0.8;
 const GROWTH: f64 = 24e3;
 /// A level delay that rises by this much at once may be a longer path. That comes in one step, or in two equal ones, one for each direction.
 const STEP: f64 = 0.04;
+/// Busy cores cause no rise this large from one ping to the next. So it may be a longer path, however uneven the delay has been.
+const LEAP: f64 = 0.15;
 /// If the delay changes in any other way within so many seconds, the step was the beginning of a queue.
 const SETTLES_IN: f64 = 1.0;
 /// A queue would have changed in so many seconds, and twice its own length.
@@ -217,16 +219,19 @@ impl Path {
 
     fn follow(&mut self, delay: f64, may_step: bool, is_binding: bool, seconds: f64) {
         let rise = delay - std::mem::replace(&mut self.delay, delay);
-        let is_level = (delay - self.tolerated).abs() < STEP;
+        let is_near = |value: f64, expected: f64| (value - expected).abs() < STEP.max(expected / 4.0);
+        let is_level = is_near(delay, self.tolerated);
         let was_level_for = std::mem::take(&mut self.level_for);
         self.trusted_for -= seconds;
         match &mut self.step {
             Some(_) if is_level => _ = self.step.take_if(|_| was_level_for > SETTLES_IN + delay),
-            Some(step) if step.rise.is_some_and(|first| (rise - first).abs() < STEP) => {
+            Some(step) if step.rise.is_some_and(|first| is_near(rise, first)) => {
                 (self.tolerated, step.rise) = (delay, None)
             }
             Some(step) => (self.tolerated, self.step) = (step.tolerated_before, None),
-            None if may_step && was_level_for > SETTLES_IN / 2.0 && rise > STEP => {
+            None if (may_step && was_level_for > SETTLES_IN / 2.0 && rise > STEP)
+                || (rise > LEAP && delay - rise < FULL + STEP) =>
+            {
                 self.step = Some(Step { rise: Some(rise), tolerated_before: self.tolerated });
                 self.tolerated = delay;
                 return;

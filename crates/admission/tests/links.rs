@@ -129,6 +129,15 @@ fn longer_paths_hold_no_commit_back_and_a_queue_on_them_still_shows() {
     }
 }
 
+/// Bug 6105. Busy cores add to every ping, before the path becomes longer and afterwards.
+#[test]
+fn a_much_longer_path_holds_no_commit_back_however_uneven_the_delay_is() {
+    let uneven = |time: u64| [0, 20, 60, 10][time as usize / 50 % 4];
+    let mut wan = Wan::new();
+    let longer = |time| [0, 250, 500][usize::from(time >= 1000) + usize::from(time >= 1250)];
+    assert_eq!(wan.run(20_000, 100.0, |_, time| uneven(time) + longer(time)).held, 0);
+}
+
 #[test]
 fn a_minoritys_narrow_links_hold_no_commit_back() {
     assert_eq!(Wan::new().run(60_000, 100.0, |peer, time| if peer >= 2 { time / 4 } else { 0 }).held, 0);

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_entity::watch::WatchResponse;
-use quorate_protocol::{Instant, NodeId, Partition, ReadStamp, RegionId};
+use quorate_protocol::{Instant, NodeId, Partition, ReadStamp, RegionId, Shard};
 use serde::{Deserialize, Deserializer, Serialize};
 use tonic::Status;
 
@@ -149,8 +149,9 @@ pub enum Reply {
     Refusal(i32, String),
     /// The reply to a `Hello`.
     Welcome(Welcome),
-    /// The reply to a `Ping`.
-    Pong(Pong),
+    /// The reply to a `Ping`, and the worker's shards that other regions can serve better until it has caught up, in order.
+    /// Version 13 neither sends nor heeds those.
+    Pong(Pong, #[serde(deserialize_with = "unless_absent")] Option<Vec<Shard>>),
     /// The reply to a `Chart`.
     Chart(Chart),
     /// The reply to a `Locate`.

@@ -50,8 +50,6 @@ pub(crate) struct Backlog {
     /// Until this time, more pages are expected of summaries that leases are waiting for. Only groups that are
     /// in use catch up meanwhile.
     pub summaries_first_until: Instant,
-    /// How many groups this host has taken back from their stand-ins in this second.
-    pub taken_back: usize,
     sources: BTreeMap<NodeId, Source>,
     /// The delay that the links to two regions have, which is likely to arise at this one. A network that queues each
     /// connection apart delays only the busiest, whichever peers fill it.
@@ -146,13 +144,6 @@ impl Backlog {
     /// Whether a stale group may be fetched at once for a client. If so, the caller must admit it.
     pub fn demand(&mut self, group: GroupId, window: usize) -> bool {
         self.demanded.contains(&group) || (self.demanded.len() < window && self.demanded.insert(group))
-    }
-
-    /// Whether one more group may be taken back in this second. As many may as the `window` for catching up holds, since that
-    /// follows what the node has to spare. Without catch-up in the background there is no such measure, and no limit.
-    pub fn may_take_back(&mut self, window: usize) -> bool {
-        self.taken_back += 1;
-        self.taken_back <= window || window == 0
     }
 
     pub fn forget(&mut self, is_gone: impl Fn(GroupId) -> bool) {

@@ -268,6 +268,8 @@ rules! {
     PushedFloorFollowsVotes,
     /// A restart raises every floor to the limit up to which floors may have been told.
     RestartTakesTheFloorLimit,
+    /// A read relies on the leader that it finds as it arrives only if its replica holds a lease.
+    EarlyEvidenceNeedsLease,
 }
 
 #[cfg(feature = "sabotage")]

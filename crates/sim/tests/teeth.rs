@@ -146,6 +146,7 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         AllowancesOfAMajority => ("late/a_minority_does_not_know_a_leaders_ceiling", MISSED),
         ShardFencesCloseATime => ("late/one_close_fences_all_groups_of_an_absent_leader", MISSED),
         ShardFencesSpareHeirs => ("late/a_fence_for_a_shard_does_not_cover_an_heir", MISSED),
+        EarlyEvidenceNeedsLease => ("late/a_read_without_a_lease_may_not_know_the_leader", MISSED),
         PushedFloorFollowsVotes => ("times/a_pushed_floor_follows_the_votes", REOPENED),
         RestartTakesTheFloorLimit => ("times/a_pushed_floor_outlasts_a_crash", REOPENED),
         StopWhenSuperseded => ("recovery/a_zombie_stops", STALE),

@@ -350,7 +350,7 @@ impl<'a> Conversation<'a> {
     async fn answer(&self, number: u64, request: Option<Request<'_>>, mut charge: Result<Charge, Status>) {
         let reply = match (request, &mut charge) {
             // A node that has no room must not seem to be silent.
-            (Some(Request::Ping), _) => Ok(Reply::Pong(self.pong())),
+            (Some(Request::Ping), _) => Ok(Reply::Pong(self.pong(), Some(self.shards_behind()))),
             (Some(Request::Unwatch(watch)), _) => {
                 self.watches.borrow_mut().remove(&watch);
                 Err(no_such_watch())
@@ -491,6 +491,15 @@ impl<'a> Conversation<'a> {
             are_links_full: load.are_links_full,
             has_backlog: load.are_commits_late,
         }
+    }
+
+    fn shards_behind(&self) -> Vec<quorate_protocol::Shard> {
+        let mut shards = Vec::new();
+        for driver in self.dispatcher.backend.datastore.router().worker().drivers() {
+            driver.look(|host, _| shards.extend(host.shards_behind()));
+        }
+        shards.sort_unstable();
+        shards
     }
 
     /// Answers it as if its client had sent it here, with the gateway's token.

@@ -74,6 +74,8 @@ struct Known {
     shares: RefCell<FxHashMap<Holders, Shares>>,
     /// Whether a queue stands before all nodes of other regions.
     is_way_abroad_full: Cell<bool>,
+    /// Whether the home is back from an outage, and calls wait longer at its nearest stand-in.
+    is_relief_due: Cell<bool>,
     /// For each region, the shortest round trip that any of its nodes has had.
     distances: RefCell<Vec<Duration>>,
     /// The running time that was last heard, and when it was asked for.
@@ -175,6 +177,13 @@ impl Cluster {
         Some(RefMut::map(self.known.shares.borrow_mut(), |all| all.entry(holders).or_default()))
     }
 
+    /// Whether that node has said that it has yet to catch up in the group's shard.
+    fn is_behind(&self, id: NodeId, group: GroupId) -> bool {
+        let (peers, chart) = (self.known.peers.borrow(), self.known.chart.borrow());
+        let known = peers.get(&id).zip(chart.as_ref());
+        known.is_some_and(|(peer, chart)| peer.state.borrow().is_behind(group.shard(chart.shards)))
+    }
+
     fn rank(&self, id: NodeId, group: Option<GroupId>) -> Rank {
         let (grade, has_room) = match self.known.peers.borrow().get(&id) {
             Some(peer) => (peer.grade.get(), peer.state.borrow().health.has_room()),
@@ -184,7 +193,7 @@ impl Cluster {
         let place = || self.known.nearest_first.borrow().iter().position(|&it| it == id.region).unwrap_or(0);
         let (is_spared, order) = match group.and_then(|group| Some((group, self.shares_of(group)?))) {
             Some((group, shares)) if is_abroad => (false, shares.draw(id.region, place(), group).to_bits()),
-            Some((group, shares)) => (!shares.is_for_home(id.region, group), 0),
+            Some((group, shares)) => (!shares.is_for_home(id.region, group, || self.is_behind(id, group)), 0),
             // A call that any node can answer keeps to one, which then has a stock of ids, and the states of long reads.
             None => (!has_room, (place() << u16::BITS | (usize::from(id.number) ^ self.lot)) as u64),
         };

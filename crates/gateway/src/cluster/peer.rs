@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use prometheus::IntCounter;
 use quorate_call::wire::{Condition, Pong, Request, Welcome};
-use quorate_protocol::{Instant, NodeId, Partition};
+use quorate_protocol::{Instant, NodeId, Partition, Shard};
 use quorate_transport::{Reading, Readings};
 use tonic::Status;
 
@@ -77,6 +77,7 @@ pub struct Line {
     pub pinged: Instant,
     pub awaits_pong: bool,
     condition: Condition,
+    behind: Vec<Shard>,
     wait: Wait,
     /// On a link for large requests, a ping that only shows whether the link is alive.
     probe: Option<Asked>,
@@ -198,6 +199,7 @@ impl State {
             pinged: asked,
             awaits_pong: true,
             condition: Condition::Well,
+            behind: Vec::new(),
             wait: Wait::default(),
             probe: None,
         });
@@ -212,6 +214,18 @@ impl State {
             line.condition = pong.condition;
         }
         self.readings.add(Reading { theirs: pong.clock, asked: line.pinged, arrived: now });
+    }
+
+    /// Takes in the shards in which that link's worker says that it is behind.
+    pub fn note_behind(&mut self, link: &Rc<Link>, shards: Vec<Shard>) {
+        if let Some(line) = self.lines.iter_mut().find(|line| Rc::ptr_eq(&line.link, link)) {
+            line.behind = shards;
+        }
+    }
+
+    /// Whether it has yet to catch up in that shard.
+    pub fn is_behind(&self, shard: Shard) -> bool {
+        self.lines.iter().any(|line| line.behind.binary_search(&shard).is_ok())
     }
 
     /// Takes in how long that answer has taken.

@@ -70,7 +70,7 @@ async fn converse(
             (Request::Hello(_), _) => {
                 Reply::Welcome(Welcome { cluster: 1, node: me, process: 1, workers: 1, pong, identity: None })
             }
-            (Request::Ping, _) => Reply::Pong(pong),
+            (Request::Ping, _) => Reply::Pong(pong, None),
             (Request::Chart, _) => Reply::Chart(Chart {
                 version: 0,
                 shards: 1,

@@ -124,11 +124,15 @@ impl Cluster {
             nodes.splice(.., self.known.nearest_first.borrow().iter().map(of));
             if let [(_, home), others @ ..] = &nodes[..] {
                 shares.adjust(elapsed, *home, others);
-                if self.known.is_way_abroad_full.get() {
-                    shares.hurry_home(*home);
+                if self.are_calls_wanted_home() {
+                    shares.hurry_home(*home, self.known.is_way_abroad_full.get());
                 }
             }
         }
+    }
+
+    fn are_calls_wanted_home(&self) -> bool {
+        self.known.is_way_abroad_full.get() || self.known.is_relief_due.get()
     }
 
     fn measure_regions(&self, peers: &[Rc<Peer>]) {
@@ -153,8 +157,8 @@ impl Cluster {
             peers.iter().filter(move |it| Some(it.id.region) == region).map(|it| it.state.borrow())
         };
         let wait_at_nearest = of(1).map(|it| it.wait()).max().unwrap_or_default();
-        let is_relief_due = of(0).any(|it| it.health.relieves(uptime(), wait_at_nearest));
-        self.known.is_way_abroad_full.set(are_all_full == Some(true) || is_any_narrow || is_relief_due);
+        self.known.is_relief_due.set(of(0).any(|it| it.health.relieves(uptime(), wait_at_nearest)));
+        self.known.is_way_abroad_full.set(are_all_full == Some(true) || is_any_narrow);
         let to_home = self.known.home.get().and_then(|home| paths[home.index()]);
         let mut paths = Vec::from_iter(paths.into_iter().flatten());
         paths.sort_unstable();
@@ -194,7 +198,7 @@ impl Cluster {
         let state = &mut *peer.state.borrow_mut();
         let signs = Signs {
             are_links_full: is_home && now < state.spares_until,
-            is_way_abroad_full: is_home && self.known.is_way_abroad_full.get(),
+            is_way_abroad_full: is_home && self.are_calls_wanted_home(),
             ..state.signs(now, self.known.attentive_since.get())
         };
         if signs.silence >= MAX_SILENCE {
@@ -267,11 +271,12 @@ impl Cluster {
         let (cluster, peer, link) = (self.clone(), peer.clone(), line.link.clone());
         let asking = link.ask("", &Request::Ping);
         spawn_local(async move {
-            let Some(Reply::Pong(mut pong)) = asking.await else { return link.close() };
+            let Some(Reply::Pong(mut pong, behind)) = asking.await else { return link.close() };
             if pong.condition == Condition::Refusing && cluster.has_a_newer_token(&peer, now) {
                 pong.condition = Condition::Unwell;
             }
             peer.state.borrow_mut().hear(&link, &pong, uptime());
+            peer.state.borrow_mut().note_behind(&link, behind.unwrap_or_default());
             cluster.learn(&peer, &link, &pong, now);
             link.window.borrow_mut().serve();
             // Commits are answered late, so only pongs may give credit for them. The next ping goes behind those that have just got some.

@@ -137,7 +137,7 @@ impl Node {
                     Request::Hello(_) => Reply::Welcome(self.welcome(worker)),
                     Request::Ping => {
                         outbox.set_beat(wire::beat_in(request));
-                        Reply::Pong(self.pong(worker))
+                        Reply::Pong(self.pong(worker), None)
                     }
                     Request::Chart => Reply::Chart(self.shape.chart()),
                     Request::Locate(node) => Reply::Address(address(node)),

@@ -16,8 +16,8 @@ use crate::job::Work;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
-    Choice, Entry, FetchItem, Fetched, Fork, Instant, Message, Need, NodeId, Page, RegionId, RegionSet, Slot,
-    Stop, Testimony,
+    Choice, Entry, FetchItem, Fetched, Fork, Instant, LinkState, Message, Need, NodeId, Page, RegionId,
+    RegionSet, Slot, Stop, Testimony,
 };
 
 /// A slot that votes have not released after this long is fetched.
@@ -394,9 +394,17 @@ impl Group {
             }
             // A backlog is shared out among the sound sources, each as fast as it delivers, unless the links are the limit.
             if catch_up.misses == 0 {
-                let has_room = background && cx.env.links.state == crate::LinkState::Free;
+                // The nearest stands in for this region's clients, so it is the first to have no time to spare.
+                // Script: catch_up/a_backlog_is_not_fetched_from_a_saturated_peer
+                let is_saturated = |&peer: &NodeId| cx.env.is_saturated(peer);
+                let has_room = match cx.env.links.state {
+                    LinkState::Free => background,
+                    LinkState::Busy => background && sources.first().is_some_and(is_saturated),
+                    LinkState::Full => false,
+                };
                 let is_sound = |peer: &&NodeId| has_room && cx.replica.is_sound_source(cx.env, **peer);
-                let queues = sources.iter().take_while(is_sound).map(|&peer| cx.env.backlog.queue_at(peer));
+                let queue = |peer: &NodeId| (is_saturated(peer), cx.env.backlog.queue_at(*peer));
+                let queues = sources.iter().take_while(is_sound).map(queue);
                 // A queue tells only once many groups wait in it, and a few large ones would all be fetched from the nearest peer. So
                 // the shards of a first copy each begin with another.
                 let turn = if cx.replica.is_warming() { usize::from(cx.replica.shard.0) } else { 0 };

@@ -130,7 +130,7 @@ impl Group {
     }
 
     /// Does what can end a doubt without a write, and returns whether the shard's fence is in sight.
-    fn seek_proposals(&mut self, cx: &mut Cx) -> bool {
+    pub(super) fn seek_proposals(&mut self, cx: &mut Cx) -> bool {
         if self.state.can_learn_of_proposals(cx) {
             self.ask_for_proposals(cx);
             return false;

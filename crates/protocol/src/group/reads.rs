@@ -145,20 +145,19 @@ impl Group {
         }
         self.note_read(cx, freshness, &footprint);
         let is_current = !matches!(freshness, Freshness::Provisional | Freshness::Watching);
-        let doubt = if is_current { Doubt::Open } else { Doubt::None };
+        let is_leased =
+            cx.env.settings.lease_policy != LeasePolicy::None && cx.replica.is_leased_for(cx.env, stamp);
+        let doubt = if is_current { self.doubt_on_arrival(cx, is_leased) } else { Doubt::None };
         let read = Read { ticket, footprint, began: cx.now(), doubt, time };
         if matches!(freshness, Freshness::ForUpdate | Freshness::Provisional) {
             self.prepare_ahead(cx);
         } else if is_current {
             self.lead_again(cx);
         }
-        if is_current && !self.state.knows_recent_proposals(cx) {
+        if doubt == Doubt::Open && !self.state.knows_recent_proposals(cx) {
             self.forestall_doubt(cx);
         }
-        if self.is_lease_region(cx)
-            && cx.env.settings.lease_policy != LeasePolicy::None
-            && cx.replica.is_leased_for(cx.env, stamp)
-        {
+        if self.is_lease_region(cx) && is_leased {
             cx.env.count(Event::LeaseRead);
             self.take_horizon(cx, read, true);
         } else if freshness == Freshness::Provisional && cx.replica.can_read(cx.env) {
@@ -166,6 +165,22 @@ impl Group {
         } else {
             self.begin_barrier(cx, read);
         }
+    }
+
+    /// A lease shows every ballot that has an old proposal, whoever the group's lease regions are. So the read need not
+    /// doubt a takeover that it begins itself, which beside a rebooted node only an empty entry could settle.
+    /// Scripts: late/a_transaction_takes_over_from_a_rebooted_leader_without_a_fence, late/a_read_without_a_lease_may_not_know_the_leader
+    fn doubt_on_arrival(&mut self, cx: &mut Cx, is_leased: bool) -> Doubt {
+        let leader = self.state.leader;
+        let known = (is_leased || Rule::EarlyEvidenceNeedsLease.is_off())
+            .then(|| self.state.proposals_known_until(cx, leader));
+        if known <= Some(cx.now() - GRACE) {
+            return Doubt::Open;
+        }
+        if known <= Some(cx.now() - GRACE / 2) {
+            self.seek_proposals(cx);
+        }
+        Doubt::Above(leader)
     }
 
     fn is_lease_region(&self, cx: &Cx) -> bool {
@@ -186,10 +201,10 @@ impl Group {
     }
 
     pub(super) fn take_horizon(&mut self, cx: &mut Cx, mut read: Read, by_lease: bool) {
-        if read.doubt != Doubt::None {
-            let leader = self.state.leader;
-            let is_covered = read.is_covered(cx, &self.state, leader);
-            read.doubt = if is_covered { Doubt::Above(leader) } else { Doubt::Open };
+        let leader = self.state.leader;
+        let is_settled = read.doubt == Doubt::None || read.doubt == Doubt::Above(leader);
+        if !is_settled && read.is_covered(cx, &self.state, leader) {
+            read.doubt = Doubt::Above(leader);
         }
         let slot = self.learner.last_relevant(self.applied(), cx.region(), &read.footprint);
         if slot < self.learner.heard {

@@ -100,12 +100,6 @@ impl Group {
         let is_lost = lease_regions.contains(cx.region()) && is_stand_in && cx.replica.is_leased(cx.env);
         let is_settled = self.learner.heard <= self.learner.released.applied;
         if is_lost && is_settled && leader.round > 0 && cx.env.changes_left > 0 && self.is_fit_to_lead(cx) {
-            // A region that returns reads thousands of such groups a second, and each campaign costs every replica a sync.
-            // Script: placement/a_region_takes_its_groups_back_gradually
-            if leader.region != cx.region() && !cx.env.backlog.may_take_back(cx.env.settings.catch_up_window)
-            {
-                return;
-            }
             cx.env.changes_left -= 1;
             self.state.usage.is_ousted = false;
             self.campaign(cx);

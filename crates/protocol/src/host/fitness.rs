@@ -14,6 +14,11 @@ const FIRST_MESSAGE_WITHIN: Duration = Duration::from_secs(5);
 const LONGEST_TICK: Duration = Duration::from_millis(110);
 /// This is longer than a host counts as failing after one overload.
 const HOPELESS_AFTER: Duration = Duration::from_secs(9);
+/// Each change of a group's lease regions or leader is a write, so a host makes only so many a second.
+pub(super) const CHANGES_PER_SECOND: u32 = 2000;
+/// Without room, it makes this many, and one more for so many slots that it has lately proposed.
+const FEWEST_CHANGES: u32 = 16;
+const SLOTS_PER_CHANGE: u32 = 16;
 
 /// How well a host's thread keeps up with its work.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -60,6 +65,16 @@ impl Env {
     /// Script: health/a_node_that_cannot_keep_up_stands_aside
     pub fn stands_aside(&self) -> bool {
         self.links.vigour == Vigour::Failing && self.can_others_stand_in(!self.links.has_stood_aside)
+    }
+
+    /// How many groups may change their lease regions or their leader in the next second, without any need. A fault gives
+    /// every group in use a reason to, just when the cores are short, and every replica pays.
+    pub(super) fn changes_to_afford(&self) -> u32 {
+        let has_room = self.links.vigour == Vigour::HasRoom && !self.backlog.is_coming_back;
+        match has_room && self.can_others_stand_in(true) {
+            true => CHANGES_PER_SECOND,
+            false => FEWEST_CHANGES + self.links.proposed / SLOTS_PER_CHANGE,
+        }
     }
 
     fn can_others_stand_in(&self, need_room: bool) -> bool {

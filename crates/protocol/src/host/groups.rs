@@ -466,6 +466,7 @@ impl Host {
         for _ in 0..TAKEN_BACK_PER_POLL.min(self.env.ousted.len()) {
             let env = &mut self.env;
             let has_time = env.backlog.is_level && env.links.vigour == Vigour::HasRoom && env.is_well();
+            let has_time = has_time && env.changes_left > 0;
             let Some((id, lost)) = env.ousted.pop_front_if(|_| has_time) else { return };
             match self.replicas.get(id.shard(env.settings.shards)).filter(|replica| replica.is_good()) {
                 Some(replica) if replica.is_leased(env) => self.enter(id, Input::TakeBack(lost)),

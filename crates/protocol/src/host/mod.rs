@@ -40,8 +40,6 @@ use crate::{
 const POLL_GROUPS_EVERY: Duration = Duration::from_millis(20);
 const POLL_REPLICAS_EVERY: Duration = Duration::from_millis(10);
 const HOUSEKEEPING_EVERY: Duration = Duration::from_secs(1);
-/// Each change of a group's lease regions or leader is a write, so a node makes only so many a second.
-const CHANGES_PER_SECOND: u32 = 2000;
 const STOPPED_REPORTED: usize = 10;
 
 /// The replicas of one partition on one node. No call blocks. Every call may add to [`Host::output`], make a
@@ -105,7 +103,7 @@ impl Host {
             out: Output::default(),
             counts: Counts::ZERO,
             random,
-            changes_left: CHANGES_PER_SECOND,
+            changes_left: fitness::CHANGES_PER_SECOND,
             ousted: Default::default(),
             owners: Default::default(),
             is_short_of_memory: false,
@@ -541,13 +539,12 @@ impl Host {
         }
         if self.housekeeping_due <= now {
             self.housekeeping_due = now + HOUSEKEEPING_EVERY;
-            self.env.changes_left = CHANGES_PER_SECOND;
+            self.env.changes_left = self.env.changes_to_afford();
             self.env.applications.top_up(self.env.settings.first_reads);
             self.env.links.age(self.unfinished.is_empty() && !self.groups.has_busy());
             self.measure_held_entries();
             self.save_cursors();
             self.review_levels();
-            self.env.backlog.taken_back = 0;
             self.send_digests();
             self.digests.age_recent();
             self.resend_missed_digests();

@@ -230,6 +230,23 @@ impl Host {
         self.replicas.values().map(|replica| replica.stale_groups(&self.env)).sum()
     }
 
+    /// The shards whose calls cost far more here than in another region, until this host has done what its return calls for.
+    /// Script: recovery/a_rebooted_node_is_behind_until_it_can_inherit_its_groups
+    pub fn shards_behind(&self) -> impl Iterator<Item = Shard> + '_ {
+        let env = &self.env;
+        let is_catching_up = |it: &Replica| {
+            !it.can_read(env) || (it.marks.len() > MIN_WINDOW && env.settings.catch_up_window > 0)
+        };
+        let is_behind = move |it: &&Replica| match it.status {
+            ReplicaStatus::Good => {
+                it.is_about_to_inherit(env) || (self.unfinished.contains(&it.shard) && is_catching_up(it))
+            }
+            ReplicaStatus::Recovering { .. } => true,
+            ReplicaStatus::Superseded => false,
+        };
+        self.replicas.values().filter(is_behind).map(|replica| replica.shard)
+    }
+
     /// The stale groups that are being fetched, and the next of each shard.
     pub fn next_stale_groups(&self) -> Vec<GroupId> {
         let next = self.replicas.values().filter_map(|replica| replica.marks.first());

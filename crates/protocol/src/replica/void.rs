@@ -11,6 +11,8 @@
 //! Reads rely on that only once every replica has saved it. `docs/protocol.md` has the argument.
 //! Script: late/a_recovery_costs_a_group_no_fence
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
@@ -18,6 +20,9 @@ use crate::context::Env;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{Ballot, GroupId, Incarnation, RegionId, Seq, Slot, Table};
+
+/// If the stages have taken this long, some replica is far behind, and nobody waits for them.
+const VOID_WITHIN: Duration = Duration::from_secs(20);
 
 /// For each region, the incarnation before which all ballots are void in the slots that have not been applied.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -98,6 +103,17 @@ impl Replica {
     /// What no campaign will finish, unless this replica has heard of that campaign already.
     pub fn common_void(&self) -> &Void {
         &self.succession.common
+    }
+
+    /// Whether this replica has just recovered, and will soon lead its predecessor's groups without a campaign or a fence in each.
+    pub fn is_about_to_inherit(&self, env: &Env) -> bool {
+        let is_new = |region: RegionId| {
+            let stream = &self.streams[region.index()];
+            stream.peer().is_some_and(|peer| env.is_reachable(peer))
+                && env.now.since(stream.since) < VOID_WITHIN
+        };
+        self.common_void().heir(env.me.region) < self.incarnation(env.me.region)
+            && env.quorum().others(env.me.region).all(is_new)
     }
 
     /// It is saved by this write, like whatever has been applied or voted until now.

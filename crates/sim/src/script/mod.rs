@@ -117,6 +117,8 @@ pub enum Command {
     CutOff(Nodes),
     /// Which of these nodes tell their gateways that they are well.
     Well(Nodes),
+    /// Which of these nodes tell their gateways that they are behind in some shard.
+    Behind(Nodes),
     /// At which of these nodes a durable counter would vouch, since too few peers answer.
     Lacking(Nodes),
     /// Which of these nodes keep their logs for a peer that is away or behind.
@@ -372,6 +374,9 @@ impl Stage {
                 return Ok(self.those("cut off", nodes, |host| host.cut_off_in(self.group).is_some()));
             }
             Command::Well(nodes) => return Ok(self.those("well", nodes, |host| host.is_well())),
+            Command::Behind(nodes) => {
+                return Ok(self.those("behind", nodes, |host| host.shards_behind().next().is_some()));
+            }
             Command::Lacking(nodes) => {
                 return Ok(
                     self.those("lacking peers", nodes, |host| host.open_to_vouching().iter().any(|it| it.1))
