@@ -21,6 +21,9 @@ pub struct Args {
     /// Also write the report as a web page with plots
     #[arg(long, global = true, help_heading = "The report", value_name = "FILE")]
     html: Option<PathBuf>,
+    /// Also exit with an error if a figure has missed its target. Only `strain` and `slow` have targets
+    #[arg(long, global = true, help_heading = "The report")]
+    strict: bool,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -41,7 +44,8 @@ pub async fn run(args: Args) -> Result<()> {
     if let Some(path) = &args.html {
         std::fs::write(path, report.html()).with_context(|| format!("cannot write {}", path.display()))?;
     }
-    report.verdict()
+    report.verdict()?;
+    if args.strict { report.verdict_on_targets() } else { Ok(()) }
 }
 
 /// Reports get passed around, so a token is left out, and so are long lists of addresses or files.

@@ -30,6 +30,8 @@ pub struct Report {
     audit_failure: Option<String>,
     failed_calls: BTreeMap<String, FailedCalls>,
     pub(crate) figures: Figures,
+    /// The figures that are above their targets, each as a sentence.
+    missed_targets: Vec<String>,
     pub(crate) phases: Vec<PhaseReport>,
     timeline: Vec<Point>,
     pub(crate) curves: Vec<Curve>,
@@ -140,6 +142,14 @@ impl Report {
         self.conditions.insert(subject, statement.into());
     }
 
+    /// Adds a figure whose target is at `most` so much.
+    pub(crate) fn expect(&mut self, name: String, value: f64, most: f64) {
+        if value > most {
+            self.missed_targets.push(format!("{} is above {most}", name.replace('_', " ")));
+        }
+        self.figures.add(name, value);
+    }
+
     /// Adds a run, after those already here.
     pub(crate) fn add(&mut self, outcome: &Outcome) {
         let (record, offset) = (&outcome.record, self.seconds());
@@ -180,6 +190,12 @@ impl Report {
             Some(why) => bail!("no answer was wrong, but the audit could not be finished: {why}"),
             None => Ok(()),
         }
+    }
+
+    /// Whether the figures that have targets have met them.
+    pub fn verdict_on_targets(&self) -> Result<()> {
+        ensure!(self.missed_targets.is_empty(), "targets were missed: {}", self.missed_targets.join("; "));
+        Ok(())
     }
 
     /// The report as JSON.

@@ -32,6 +32,7 @@ impl Display for Report {
             }?;
         }
         writeln!(f, "\n{}", self.figures)?;
+        self.missed_targets.iter().try_for_each(|missed| writeln!(f, "MISSED: {missed}"))?;
         for (code, calls) in &self.failed_calls {
             writeln!(f, "{} calls failed with {code}, such as: {}", calls.count, calls.example)?;
         }

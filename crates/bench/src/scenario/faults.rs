@@ -4,10 +4,11 @@ use anyhow::Result;
 use quorate_lab::{Fault, NodeInfo, Region};
 use tokio::task::LocalSet;
 
+use super::deliveries::{Deliveries, time_deliveries, worst_ratio};
 use super::offer_mail;
 use super::refusals::time_refusals;
 use crate::Report;
-use crate::load::{Clock, Measure, Phase, Schedule};
+use crate::load::{Clock, Measure, Outcome, Phase, Schedule};
 use crate::mail::{Mail, MailOptions};
 use crate::options::{SiteOptions, seconds};
 use crate::report::PhaseReport;
@@ -17,6 +18,8 @@ use crate::site::Site;
 const ONSET_SECONDS: u32 = 1;
 const ADAPTED: &str = "from 1 s";
 const MENDED: &str = "mended";
+/// A commit may take this many times as long beside a slow region as beside a dark one.
+const TOLERATED_RATIO: f64 = 1.2;
 
 /// Run `mail` while each region in turn is cut off from the others
 #[derive(Debug, clap::Args)]
@@ -26,6 +29,8 @@ pub struct Dark {
 }
 
 /// Run `mail` while each region in turn is slow or unreliable
+///
+/// Each such region is then dark for as long, which shows what the others' commits should have taken.
 #[derive(Debug, clap::Args)]
 pub struct Slow {
     /// What goes wrong. Several are tried one after the other
@@ -119,7 +124,9 @@ impl Turn {
 
 impl Dark {
     pub async fn run(&self) -> Result<Report> {
-        self.turns.run(|_| self.turns.regions().map(Turn::dark).collect()).await
+        let (site, mut mail) = self.turns.prepare().await?;
+        let turns = Vec::from_iter(self.turns.regions().map(Turn::dark));
+        Ok(summarise(&site, &self.turns.play(&site, &mut mail, &turns).await?))
     }
 }
 
@@ -127,7 +134,23 @@ impl Slow {
     pub async fn run(&self) -> Result<Report> {
         let all =
             self.fault.iter().flat_map(|&ailment| self.turns.regions().map(move |region| (ailment, region)));
-        self.turns.run(|nodes| all.map(|(ailment, region)| self.turn(ailment, region, nodes)).collect()).await
+        let (site, mut mail) = self.turns.prepare().await?;
+        let nodes = site.demo()?.nodes().await?;
+        let turns = Vec::from_iter(all.map(|(ailment, region)| self.turn(ailment, region, &nodes)));
+        let slow = self.turns.play(&site, &mut mail, &turns).await?;
+        let mut report = summarise(&site, &slow);
+        if !slow.deliveries.is_empty() {
+            let turns = Vec::from_iter(self.turns.regions().map(Turn::dark));
+            let dark = self.turns.play(&site, &mut mail, &turns).await?;
+            report.add(&dark.outcome);
+            let ratio = worst_ratio(&slow.deliveries, &dark.deliveries);
+            report.expect(
+                "worst_delivery_as_a_multiple_of_that_beside_a_dark_region".into(),
+                ratio,
+                TOLERATED_RATIO,
+            );
+        }
+        Ok(report)
     }
 
     fn turn(&self, ailment: Ailment, region: Region, nodes: &[NodeInfo]) -> Turn {
@@ -162,15 +185,18 @@ impl Turns {
         Region::ALL.into_iter().filter(|region| self.regions.is_empty() || self.regions.contains(region))
     }
 
-    async fn run(&self, turns: impl FnOnce(&[NodeInfo]) -> Vec<Turn>) -> Result<Report> {
+    async fn prepare(&self) -> Result<(Site, Mail)> {
         let site = Site::open(&self.site).await?;
-        let turns = turns(&site.demo()?.nodes().await?);
+        site.demo()?;
+        let mut mail = Mail::new(&self.mail, site.seed, site.generator.clone())?;
+        mail.preload().await?;
+        Ok((site, mail))
+    }
+
+    async fn play(&self, site: &Site, mail: &mut Mail, turns: &[Turn]) -> Result<Played> {
         let load = self.mail.load();
         let mut phases = vec![load.interlude("warm-up", 4), load.then("no fault", self.rest)];
         phases.extend(turns.iter().flat_map(|turn| turn.phases(&load, self.seconds, self.rest)));
-        let mut mail = Mail::new(&self.mail, site.seed, site.generator.clone())?;
-        mail.preload().await?;
-        let mut report = site.report();
         let (schedule, clock, mut refusals) = (Schedule { phases }, Clock::starting(None)?, Vec::new());
         let probing = async {
             let adapted = schedule.spans().filter(|(_, _, phase)| phase.name.ends_with(ADAPTED));
@@ -183,29 +209,45 @@ impl Turns {
             }
             Ok(())
         };
-        let tasks = LocalSet::new();
-        report.add(
-            &tokio::try_join!(offer_mail(&site, &mut mail, &schedule, clock), tasks.run_until(probing))?.0,
-        );
-        report.brief = &[
-            Measure::Write,
-            Measure::WriteBystander,
-            Measure::WriteNeverAborted,
-            Measure::ModifySettledExcess,
-            Measure::CommitOrphanFirstExcess,
-            Measure::CommitOrphanLaterExcess,
-            Measure::Read,
-            Measure::ReadBystander,
-            Measure::LongestCall,
-            Measure::Snapshot,
-        ];
-        add_the_worst(&mut report);
-        if let Some(slowest) = refusals.iter().max() {
-            report.figures.add("direct_calls_refused_from_1_s", refusals.len() as f64);
-            report.figures.add("slowest_refusal_ms", slowest.as_secs_f64() * 1e3);
-        }
-        Ok(report)
+        let delivering = time_deliveries(&site.generator.routes, &schedule, clock, ADAPTED);
+        let (tasks, probing) = (LocalSet::new(), async { tokio::try_join!(probing, delivering) });
+        let (outcome, ((), deliveries)) =
+            tokio::try_join!(offer_mail(site, mail, &schedule, clock), tasks.run_until(probing))?;
+        Ok(Played { outcome, refusals, deliveries })
     }
+}
+
+/// What came of some turns.
+struct Played {
+    outcome: Outcome,
+    refusals: Vec<std::time::Duration>,
+    deliveries: Deliveries,
+}
+
+fn summarise(site: &Site, Played { outcome, refusals, deliveries }: &Played) -> Report {
+    let mut report = site.report();
+    report.add(outcome);
+    report.brief = &[
+        Measure::Write,
+        Measure::WriteBystander,
+        Measure::WriteNeverAborted,
+        Measure::ModifySettledExcess,
+        Measure::CommitOrphanFirstExcess,
+        Measure::CommitOrphanLaterExcess,
+        Measure::Read,
+        Measure::ReadBystander,
+        Measure::LongestCall,
+        Measure::Snapshot,
+    ];
+    add_the_worst(&mut report);
+    if let Some(slowest) = refusals.iter().max() {
+        report.figures.add("direct_calls_refused_from_1_s", refusals.len() as f64);
+        report.figures.add("slowest_refusal_ms", slowest.as_secs_f64() * 1e3);
+    }
+    report
+        .figures
+        .add("worst_delivery_p90_from_1_s_ms", deliveries.values().copied().fold(f64::NAN, f64::max));
+    report
 }
 
 fn add_the_worst(report: &mut Report) {

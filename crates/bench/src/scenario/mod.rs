@@ -5,6 +5,7 @@ mod attacks;
 mod beyond_memory;
 mod comeback;
 mod copy;
+mod deliveries;
 mod faults;
 mod fill;
 mod fleet;
@@ -21,6 +22,7 @@ mod refusals;
 mod rejoin;
 mod sick;
 mod span;
+mod strain;
 mod travel;
 mod watch;
 
@@ -41,6 +43,7 @@ pub enum Benchmark {
     Slow(faults::Slow),
     Sick(sick::Options),
     Comeback(comeback::Options),
+    Strain(strain::Options),
     Hot(hot::Options),
     Span(span::Options),
     Invite(invite::Options),
@@ -71,6 +74,7 @@ impl Benchmark {
             Benchmark::Slow(options) => options.run().await,
             Benchmark::Sick(options) => options.run().await,
             Benchmark::Comeback(options) => options.run().await,
+            Benchmark::Strain(options) => options.run().await,
             Benchmark::Hot(options) => options.run().await,
             Benchmark::Span(options) => options.run().await,
             Benchmark::Invite(options) => options.run().await,
