@@ -188,7 +188,7 @@ impl Turns {
     async fn prepare(&self) -> Result<(Site, Mail)> {
         let site = Site::open(&self.site).await?;
         site.demo()?;
-        let mut mail = Mail::new(&self.mail, site.seed, site.generator.clone())?;
+        let mail = Mail::new(&self.mail, site.seed, site.generator.clone())?;
         mail.preload().await?;
         Ok((site, mail))
     }
