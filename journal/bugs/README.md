@@ -815,3 +815,4 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 6600: starved machines fail more calls than they did](bug-6600-starved-machines-fail-more-calls.md)
 - [Bug 6601: a moved node is ready before it has saved its place](bug-6601-a-moved-node-is-ready-before-it-has-saved-its-place.md)
 - [Bug 6602: version 14 does less with full cores](bug-6602-version-14-does-less-with-full-cores.md)
+- [Bug 6640: a path that has become longer passes for a queue for ever](bug-6640-a-longer-path-passes-for-a-queue.md)

@@ -201,7 +201,7 @@ mod tests {
             let (mut window, mut pressure) = (FetchWindow::default(), Pressure::default());
             pressure.is_of_cores = is_of_cores;
             for (period, millis) in (0..).zip([60, trip, trip, trip]) {
-                pressure.observe(Instant(period * 50_000), Duration::from_millis(millis));
+                pressure.observe(Instant(period * 50_000), Duration::from_millis(millis), false);
             }
             let (now, link) =
                 (Instant(400_000), Way::of(&pressure, Duration::from_millis(60), Duration::ZERO));
@@ -229,7 +229,7 @@ mod tests {
                         false,
                     );
                 } else {
-                    pressure.observe(at(sent), span(now - sent));
+                    pressure.observe(at(sent), span(now - sent), false);
                     longest = longest.max(if sent > 3000 { now - sent - round_trip } else { 0 });
                 }
             }

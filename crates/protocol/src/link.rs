@@ -291,7 +291,8 @@ impl Links {
         Some(lost)
     }
 
-    pub fn on_pong(&mut self, now: Instant, peer: NodeId, pong: Pong) {
+    /// `is_level` says that this host has nothing to catch up on.
+    pub fn on_pong(&mut self, now: Instant, peer: NodeId, pong: Pong, is_level: bool) {
         // No ping of ours is from the future. To believe in one would stretch the lease without end.
         let counts = pong.ping.sent <= now && pong.ping.round >= self.first_round;
         let Some(link) = self.all.get_mut(peer).filter(|_| counts) else { return };
@@ -300,7 +301,10 @@ impl Links {
         // The estimate falls at once and rises slowly, so that it follows the path and not the queues on it.
         let sample = now.since(pong.ping.sent);
         link.round_trip = link.round_trip().map_or(sample, |old| sample.min((old * 15 + sample) / 16));
-        link.pressure.observe(pong.ping.sent, sample);
+        let Health { are_links_full, is_saturated, is_behind, .. } = pong.health;
+        let is_pressed =
+            are_links_full || is_saturated || is_behind || self.state.is_full() || self.is_saturated;
+        link.pressure.observe(pong.ping.sent, sample, is_level && !is_pressed);
         link.ceilings.on_pong(pong.ping.round);
         if !self.resigned {
             link.lease.hold(pong.ping.sent, Duration::from_millis(pong.grant_ms.into()));
@@ -590,6 +594,7 @@ mod tests {
                         round_trips_ms: [0; 5].into(),
                     },
                 },
+                true,
             );
             assert_eq!(
                 links.get(peer).is_some_and(|link| link.lease.is_held(now, crate::ReadStamp::NONE)),

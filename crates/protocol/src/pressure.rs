@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use crate::context::Env;
-use crate::{Instant, MAX_REGIONS};
+use crate::{Instant, MAX_REGIONS, ShortestTrip};
 
 /// A queue stands if it has delayed every ping of so many periods. A burst or a lost packet does not.
 const PERIODS: usize = 3;
@@ -24,7 +24,7 @@ pub(crate) struct Pressure {
     /// The shortest round trip of each of the last periods, the newest first.
     recent: [Duration; PERIODS],
     period: u64,
-    shortest: Duration,
+    shortest: ShortestTrip,
     /// Until then, large messages count as late.
     pub lags_until: Instant,
     /// Whether the peer is heard, and its delay is put down to the cluster's being short of cores.
@@ -39,7 +39,7 @@ impl Default for Pressure {
         Pressure {
             recent: [Duration::MAX; PERIODS],
             period,
-            shortest: Duration::MAX,
+            shortest: ShortestTrip::default(),
             lags_until,
             is_of_cores,
             received,
@@ -48,12 +48,14 @@ impl Default for Pressure {
 }
 
 impl Pressure {
-    pub fn observe(&mut self, ping_sent: Instant, round_trip: Duration) {
+    /// `is_at_ease` is as in [`ShortestTrip::observe`].
+    pub fn observe(&mut self, ping_sent: Instant, round_trip: Duration, is_at_ease: bool) {
         if std::mem::replace(&mut self.period, ping_sent.0 / PERIOD_MICROS) != self.period {
             self.recent.rotate_right(1);
             self.recent[0] = round_trip;
         }
-        (self.recent[0], self.shortest) = (self.recent[0].min(round_trip), self.shortest.min(round_trip));
+        self.recent[0] = self.recent[0].min(round_trip);
+        self.shortest.observe(ping_sent + round_trip, round_trip, is_at_ease);
     }
 
     /// Whether a large answer that was asked for at that time may well be arriving, or waiting behind one that is.
@@ -62,14 +64,18 @@ impl Pressure {
             && now.since(asked) < LONGEST_ANSWER
     }
 
-    /// How far the round trip stands above the shortest that the link has had.
+    /// How far the round trip stands above the link's shortest.
     pub fn delay(&self) -> Duration {
-        self.recent.into_iter().fold(Duration::MAX, Duration::min) - self.shortest
+        self.above_shortest(self.recent.into_iter().fold(Duration::MAX, Duration::min))
     }
 
     /// The same for the last period alone. It shows a queue sooner, and a burst too.
     pub fn last_delay(&self) -> Duration {
-        self.recent[0] - self.shortest
+        self.above_shortest(self.recent[0])
+    }
+
+    fn above_shortest(&self, round_trip: Duration) -> Duration {
+        round_trip.saturating_sub(self.shortest.get().unwrap_or(Duration::MAX))
     }
 }
 

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use quorate_call::wire::{Condition, Pong};
-use quorate_protocol::Instant;
+use quorate_protocol::{Instant, ShortestTrip};
 
 use super::shares::{HARMLESS_WAIT, Standing};
 
@@ -74,6 +74,8 @@ pub struct Signs {
     pub is_way_abroad_full: bool,
     /// Whether it is in that region, and a node there has just said that its links are full.
     pub are_links_full: bool,
+    /// Whether any of the gateway's links holds calls back, and so keeps up a queue that the others may share.
+    pub lacks_credit: bool,
 }
 
 /// How long calls wait at one worker, or on the way to it.
@@ -95,7 +97,9 @@ impl Wait {
 pub struct Health {
     /// The round trips of the last pings, newest first.
     samples: [Option<Duration>; 3],
-    shortest: Option<Duration>,
+    shortest: ShortestTrip,
+    /// When it was last graded, and [`Signs::lacks_credit`] then.
+    judged: (Instant, bool),
     /// How much longer than that pings take, beyond what the node has said that it causes itself.
     queue_on_the_way: Duration,
     peak_wait: Duration,
@@ -111,9 +115,9 @@ impl Health {
         self.samples.into_iter().flatten().min()
     }
 
-    /// The shortest round trip that it has ever had, and whether a queue stands on the way to it now.
+    /// Its shortest round trip, and whether a queue stands on the way to it now.
     pub fn way(&self) -> Option<(Duration, bool)> {
-        self.shortest.map(|shortest| (shortest, self.queue_on_the_way > QUEUE))
+        self.shortest.get().map(|shortest| (shortest, self.queue_on_the_way > QUEUE))
     }
 
     /// Whether it is worth giving the node a further copy of a call.
@@ -129,7 +133,9 @@ impl Health {
     /// Takes in the round trip of a ping, and returns how long a call would have waited.
     pub fn measure(&mut self, round_trip: Duration, pong: &Pong) -> Duration {
         self.samples = [Some(round_trip), self.samples[0], self.samples[1]];
-        let shortest = *self.shortest.insert(self.shortest.map_or(round_trip, |it| it.min(round_trip)));
+        let (now, lacks_credit) = self.judged;
+        let is_at_ease = !(lacks_credit || pong.is_overloaded || pong.are_links_full);
+        let shortest = self.shortest.observe(now, round_trip, is_at_ease);
         // A pause has been counted as silence already, and would otherwise outweigh many good samples.
         let queue = (round_trip - shortest).max(pong.lag).min(LAST_PATIENCE);
         let of_admission = OVERLOAD_DELAY * u32::from(pong.is_overloaded && !pong.are_links_full);
@@ -155,6 +161,7 @@ impl Health {
 
     /// Grades the node. These signs have held for the last `elapsed`.
     pub fn judge(&mut self, now: Instant, elapsed: Duration, signs: Signs) -> Grade {
+        self.judged = (now, signs.lacks_credit);
         self.peak_wait =
             self.peak_wait.mul_f64((-elapsed.div_duration_f64(PEAK_FADES_IN)).exp()).max(signs.wait);
         self.cut_off_for = (self.cut_off_for + elapsed) * u32::from(signs.condition == Condition::CutOff);
@@ -294,6 +301,20 @@ mod tests {
         };
         let pongs = [(30, 0, false), (31, 60, false), (120, 80, false), (120, 0, true), (120, 0, false)];
         assert_eq!(pongs.map(&mut after), [(0, false), (60, false), (90, false), (190, false), (90, true)]);
+    }
+
+    /// Bug 6640.
+    #[test]
+    fn a_way_that_stays_longer_ceases_to_count_as_full_unless_the_gateway_lacks_credit() {
+        let ways = [false, true].map(|lacks_credit| {
+            let mut health = Health::default();
+            for (now, round_trip) in (0..300).map(|it| (Instant(it * 40_000), if it == 0 { 1 } else { 70 })) {
+                health.judge(now, millis(40), Signs { lacks_credit, ..Signs::default() });
+                health.measure(millis(round_trip), &Pong::default());
+            }
+            health.way().unwrap()
+        });
+        assert_eq!(ways, [(millis(70), false), (millis(1), true)]);
     }
 
     #[test]

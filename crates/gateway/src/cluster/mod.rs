@@ -76,7 +76,9 @@ struct Known {
     is_way_abroad_full: Cell<bool>,
     /// Whether the home is back from an outage, and calls wait longer at its nearest stand-in.
     is_relief_due: Cell<bool>,
-    /// For each region, the shortest round trip that any of its nodes has had.
+    /// Whether calls wait for any link.
+    lacks_credit: Cell<bool>,
+    /// For each region, the shortest round trip of any of its nodes.
     distances: RefCell<Vec<Duration>>,
     /// The running time that was last heard, and when it was asked for.
     running_time: Cell<Option<(u64, Instant)>>,

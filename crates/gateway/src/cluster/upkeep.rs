@@ -95,6 +95,10 @@ impl Cluster {
     fn tick(self: &Rc<Self>, now: Instant, elapsed: Duration) {
         let peers = Vec::from_iter(self.known.peers.borrow().values().cloned());
         self.measure_regions(&peers);
+        let holds_calls = |line: &Line| line.link.window.borrow().holds_calls();
+        self.known
+            .lacks_credit
+            .set(peers.iter().any(|peer| peer.state.borrow().lines.iter().any(holds_calls)));
         tend_windows(&peers, now, elapsed);
         let elapsed = elapsed.min(HELD_UP);
         for peer in &peers {
@@ -199,6 +203,7 @@ impl Cluster {
         let signs = Signs {
             are_links_full: is_home && now < state.spares_until,
             is_way_abroad_full: is_home && self.are_calls_wanted_home(),
+            lacks_credit: self.known.lacks_credit.get(),
             ..state.signs(now, self.known.attentive_since.get())
         };
         if signs.silence >= MAX_SILENCE {

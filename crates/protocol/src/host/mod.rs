@@ -213,7 +213,7 @@ impl Host {
             Message::Ping(_) if self.env.is_disk_hung() => {}
             Message::Ping(ping) => self.env.on_ping(peer, ping),
             Message::Pong(pong) => {
-                self.env.links.on_pong(now, peer, pong);
+                self.env.links.on_pong(now, peer, pong, self.env.backlog.is_level);
                 self.pass_barriers();
             }
             Message::Floor { floor, is_wanted } => self.on_pushed_floor(peer, floor, is_wanted),
