@@ -73,8 +73,8 @@ impl<W> Controller<W> {
             gates: Class::ALL.iter().map(|&class| Gate::new(class, class.rules(settings), now)).collect(),
             rounds: vec![(0, 0.0); Class::ALL.len()],
             decided: Vec::new(),
-            // A replica that fetched groups more slowly than they are written would never catch up.
-            catch_up: window(512, 2048, settings.catch_up_window, STRAINED),
+            // A replica that fetched groups more slowly than they are written would never catch up. But 512 can fill a core.
+            catch_up: window((128 * settings.workers).min(512), 2048, settings.catch_up_window, STRAINED),
             demand: window(16, usize::MAX, settings.demand_window, CROWDED),
             link_window: LinkWindow::default(),
             refusals: Refusals::new(now),

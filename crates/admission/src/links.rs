@@ -90,6 +90,8 @@ struct Episode {
 #[derive(Default)]
 struct Path {
     delay: f64,
+    /// Whether that has been measured, and is below the target.
+    was_short: bool,
     tolerated: f64,
     /// For how much longer that is not put to the test again.
     trusted_for: f64,
@@ -219,6 +221,7 @@ impl Path {
 
     fn follow(&mut self, delay: f64, may_step: bool, is_binding: bool, seconds: f64) {
         let rise = delay - std::mem::replace(&mut self.delay, delay);
+        let has_leapt = std::mem::replace(&mut self.was_short, delay < TARGET) && rise > LEAP;
         let is_near = |value: f64, expected: f64| (value - expected).abs() < STEP.max(expected / 4.0);
         let is_level = is_near(delay, self.tolerated);
         let was_level_for = std::mem::take(&mut self.level_for);
@@ -229,9 +232,7 @@ impl Path {
                 (self.tolerated, step.rise) = (delay, None)
             }
             Some(step) => (self.tolerated, self.step) = (step.tolerated_before, None),
-            None if (may_step && was_level_for > SETTLES_IN / 2.0 && rise > STEP)
-                || (rise > LEAP && delay - rise < FULL + STEP) =>
-            {
+            None if has_leapt || (may_step && was_level_for > SETTLES_IN / 2.0 && rise > STEP) => {
                 self.step = Some(Step { rise: Some(rise), tolerated_before: self.tolerated });
                 self.tolerated = delay;
                 return;

@@ -359,7 +359,7 @@ fn catching_up_gives_way_first_and_neither_window_closes() {
         (catch_up, demand, are_commits_limited(&mut rig))
     };
     let expected =
-        [(16_384, 512, false), (512, 512, false), (512, 16, false), (512, 16, true), (16_384, 512, false)];
+        [(16_384, 512, false), (128, 512, false), (128, 16, false), (128, 16, true), (16_384, 512, false)];
     assert_eq!([0, 8, 20, 100, 0].map(&mut after), expected);
 }
 
@@ -372,7 +372,7 @@ fn full_cores_hold_catching_up_back_only_at_a_saturated_worker() {
         rig.pass(millis(5000), load);
         rig.controller.catch_up_windows().catch_up
     });
-    assert_eq!(windows, [16_384, 512]);
+    assert_eq!(windows, [16_384, 128]);
 }
 
 #[test]

@@ -26,8 +26,6 @@ const UNLINKED_AFTER: Duration = Duration::from_secs(10);
 /// If the link to a lease region is cut, one in this many of a node's slots may wait for it before its grants
 /// are suspended.
 const TOLERATED_ONE_IN: u32 = 5;
-/// While the cores are short, a grant is longer by this many times the link's queue.
-const GRANT_PER_DELAY: u32 = 4;
 /// A disk may lag this much before the peers' reads begin to have doubts.
 const NAME_PROPOSALS_AFTER: Duration = Duration::from_millis(600);
 
@@ -404,15 +402,10 @@ impl Env {
 
     pub fn on_ping(&mut self, peer: NodeId, ping: Ping) {
         let grant = if !ping.resigned && self.may_grant(peer) { self.settings.lease } else { Duration::ZERO };
-        let (are_links_full, are_cores_short) = (self.links.state.is_full(), self.are_cores_short());
+        let expects_queues = self.expects_queues();
         let Some(link) = self.links.all.get_mut(peer) else { return };
-        // Writes wait for the whole grant if its holder dies. So busy cores lengthen it only by what their queue calls for.
-        // Script: leases/short_cores_without_a_queue_make_no_lease_longer
-        let extra = match link.is_draining(are_links_full) {
-            true => grant,
-            false => grant.min(GRANT_PER_DELAY * link.pressure.last_delay()) * u32::from(are_cores_short),
-        };
-        let grant = crate::LONGEST_LEASE.min(grant + extra);
+        let is_draining = link.is_draining(expects_queues);
+        let grant = if is_draining { crate::LONGEST_LEASE.min(2 * grant) } else { grant };
         (link.has_resigned, link.ceilings.has_answered) = (ping.resigned, true);
         if ping.resigned {
             link.lease.peer_resigned();

@@ -17,6 +17,8 @@ pub(crate) const WORD_HOLDS_FOR: Duration = Duration::from_millis(500);
 const LONGEST_ANSWER: Duration = Duration::from_secs(60);
 /// On full links, a question is repeated this many times less often, and a peer may be as many times later.
 pub(crate) const PATIENCE_WHILE_FULL: u32 = 4;
+/// While the cores are short, a read waits this much longer before it asks for a fence. That still leaves it a second.
+const LONGER_BEFORE_FENCE: Duration = Duration::from_millis(1500);
 
 /// What has been seen of the queues on one link, in both directions.
 #[derive(Clone, Debug)]
@@ -152,6 +154,13 @@ impl Env {
             is_saturated,
             are_saturated,
         }
+    }
+
+    /// How long a read waits for evidence before it has an empty entry chosen, if that is `usual` while the cores have room.
+    /// Otherwise the evidence is probably in a queue, and each entry would lengthen that queue at every replica.
+    /// Script: late/short_cores_make_a_read_wait_longer_before_it_fences
+    pub fn wait_before_fence(&self, usual: Duration) -> Duration {
+        usual + LONGER_BEFORE_FENCE * u32::from(self.are_cores_short())
     }
 
     /// How long to wait before asking again, if that is `usual` while the links have room.

@@ -85,6 +85,36 @@ fn that_search_finds_the_rules_that_it_is_about() {
     }
 }
 
+/// A script in which a reader hears only the old leader, while another takes over and votes alone. Reads that take the group
+/// over arrive at any moment of the reader's return, and the old leader may be rebooted meanwhile.
+fn early_reads(seed: u64) -> String {
+    let mut random = Rng::with_seed(seed);
+    let mut nodes = ['a', 'b', 'c', 'd', 'e'];
+    random.shuffle(&mut nodes);
+    let [old, reader, writer, p, q] = nodes;
+    let mut script = format!(
+        "cluster first_reads=0 ousted_groups=0\nwrite {old} x=1\nrun 200\ncut {old}{reader} {writer}{p}{q}\nrun 1000\n\
+         read_for_update {writer} y\nrun 200\nisolate {writer}\nsend {writer} x=2\nrun {}\njoin {old}{reader} {p}{q}\n",
+        random.u32(2000..4800)
+    );
+    for _ in 0..4 {
+        let commands = match random.u8(..6) {
+            0 => format!("power_off {old}\nstart {old}"),
+            1 | 2 => format!("ask_for_update {reader} x"),
+            _ => format!("ask {reader} x"),
+        };
+        writeln!(script, "{commands}\nrun {}", [10, 100, 1500][random.usize(..3)]).unwrap();
+    }
+    script + &format!("answers\njoin all all\nrun 3000\nwrite {writer} z=3\nread {reader} x\n---\n")
+}
+
+#[test]
+fn a_read_that_settles_its_doubt_on_arrival_misses_no_write() {
+    assert_eq!(Vec::from_iter(failures(early_reads, 500).take(5)), []);
+    rules::switch_off(Some(Rule::EarlyEvidenceNeedsLease));
+    assert!(failures(early_reads, 500).any(|(_, failure)| failure.starts_with("missed write")));
+}
+
 /// Replica e last saw a lead. It recovers once a leads again, and only its peers can tell it that b has led in between.
 /// In some runs it applies a's old entry of slot 2 after they have, which must not count as a fence against b.
 const LEADER_IN_BETWEEN: &str = "

@@ -122,7 +122,7 @@ impl Group {
 
     /// Ends the doubt of a current read that began at that time, in one way or the other.
     pub(super) fn end_doubt(&mut self, cx: &mut Cx, began: Instant) {
-        if self.seek_proposals(cx) && cx.now().since(began) < FENCE_WITHIN {
+        if self.seek_proposals(cx) && cx.now().since(began) < cx.env.wait_before_fence(FENCE_WITHIN) {
             cx.replica.in_doubt.insert(self.id);
         } else {
             self.fence_if_need_be(cx, began);
@@ -147,7 +147,8 @@ impl Group {
 
     fn fence_if_need_be(&mut self, cx: &mut Cx, began: Instant) {
         let is_level = self.learner.released.applied == self.applied();
-        if is_level && (cx.now().since(began) > PATIENCE || !self.state.can_learn_of_proposals(cx)) {
+        let has_waited = cx.now().since(began) > cx.env.wait_before_fence(PATIENCE);
+        if is_level && (has_waited || !self.state.can_learn_of_proposals(cx)) {
             // This replaces an absent leader as a write would.
             self.want_filled(cx, self.applied().next());
         }
@@ -158,7 +159,9 @@ impl Group {
     /// Script: late/a_leader_that_no_peer_can_speak_for_is_fenced
     pub(super) fn is_fence_overdue(&self, cx: &Cx) -> bool {
         let since = self.reads.in_doubt_since(self.state.leader);
-        since.is_some_and(|began| cx.now().since(began) > cx.env.patience(FENCE_WITHIN))
+        since.is_some_and(|began| {
+            cx.now().since(began) > cx.env.wait_before_fence(cx.env.patience(FENCE_WITHIN))
+        })
     }
 
     /// Does for a read that has just arrived what its doubt would call for, so that this shares the barrier's round trip.

@@ -88,7 +88,7 @@ impl Replica {
             }
         }
         let Absence { attempt, tried, has_failed, .. } = &self.absences[index];
-        attempt.is_some() && !has_failed && env.now.since(*tried) < AWAITED_FOR
+        attempt.is_some() && !has_failed && env.now.since(*tried) < env.wait_before_fence(AWAITED_FOR)
     }
 
     pub fn is_fencing(&self) -> bool {

@@ -57,6 +57,23 @@ async fn a_hot_group_gives_right_answers() {
 }
 
 #[tokio::test]
+async fn faults_are_held_to_their_targets() {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let run = async |arguments: &str| {
+        let (passed, report) = bench_in(folder.path(), &format!("{arguments} --writes 20 --users 200")).await;
+        assert!(passed, "{arguments}: {}", report["wrong_examples"]);
+        report
+    };
+    let (strain, slow) =
+        tokio::join!(run("strain --fault dead-node"), run("slow --regions eu-east --seconds 3 --rest 1"));
+    let failed = strain["figures"]["dead node, during:_failed_calls"].as_f64().unwrap();
+    assert_eq!(strain["missed_targets"].to_string().contains("during: failed calls"), failed > 0.0);
+    assert!(
+        slow["figures"]["worst_delivery_as_a_multiple_of_that_beside_a_dark_region"].as_f64() > Some(0.0)
+    );
+}
+
+#[tokio::test]
 async fn large_mailboxes_are_patched_without_the_logs_and_copied_to_an_empty_disk() {
     let (rig, data) = (Rig::start().await, "--dir . --mailboxes 5 --messages 400");
     let report = passing(&rig, &format!("outage --without-logs {data}")).await;
