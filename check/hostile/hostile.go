@@ -47,6 +47,7 @@ var kinds = []kind{
 	{"mirrors", mirrors, 6},
 	{"queues", queues, 6},
 	{"numbers", numbers, 2},
+	{Expiries, expiries, 2},
 	{"unfinished-cursors", unfinishedCursors, 0},
 	{"dear-queries", dearQueries, 0},
 	{"dear-transactions", dearTransaction, 0},
