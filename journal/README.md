@@ -65,6 +65,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Visitors earn no lease](protocol/visitors-earn-no-lease.md). Why the median write stayed at 100 ms after reboots, and what a read that was sent abroad should count for.
 - [Watching a group](protocol/watching-a-group.md). Every replica confirms every version anyway, so a watch needs no packet between regions.
 - [What a deleted group leaves behind](protocol/what-a-deleted-group-leaves.md). Why its small record is never reclaimed.
+- [What a fault costs](protocol/what-a-fault-costs.md). A returning node gets a shard's calls once it has caught up there. Returns became gentler, and rolling reboots near saturation still tip the cluster over.
 - [What coming back costs](protocol/what-coming-back-costs.md). Where a returning or an empty node spends its time, and which of that was taken away.
 - [When the cores are short](protocol/when-the-cores-are-short.md). Why a rolling reboot failed users on nodes of one core, and why a power cut took twenty seconds to get over.
 

@@ -8,7 +8,7 @@
 
 **The cause.** One was [bug 2590](bug-2590-short-cores-hide-a-full-link-from-catching-up.md). Whether there are others is not known.
 
-**What is left.** Since that fix, the case has been run only at a quarter of the size.
+**What is left.** Since that fix, the case has been run only at a quarter of the size. [A returning region's calls now stay abroad](../protocol/what-a-fault-costs.md) until it has caught up, but not if the way there is full.
 
 **On busy cores, it looked worse than at `729cc945`.** `quorate bench rejoin --users 40000 --writes 600 --links 4 --partitions 2 --after-seconds 30` had four cores, which other programs used too. No answer was wrong.
 
