@@ -19,6 +19,7 @@ pub mod options;
 pub mod order;
 pub mod ordering;
 pub mod parts;
+pub mod plain;
 pub mod prepare;
 pub mod relay;
 pub mod request;

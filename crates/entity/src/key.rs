@@ -102,6 +102,12 @@ impl<'a> Scope<'a> {
         }
     }
 
+    /// The group of an encoded key, unless a lookup would refuse that key, or would first have to encode it anew.
+    pub fn group_of_encoded(self, key: &'a [u8]) -> Option<GroupId> {
+        let mut key = Key::parse(key).ok()?;
+        self.check_own(&mut key, true).and_then(|()| key.group()).ok()
+    }
+
     /// Checks a key that may be incomplete or another project's, and fills in its partition. If it names its project,
     /// an empty database is the name of the default one.
     pub(crate) fn check_any(self, key: &mut Key<'a>) -> Result<(), Invalid> {

@@ -4,7 +4,6 @@ use std::cell::Cell;
 use std::net::IpAddr;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Instant;
 
 use axum::body::Body;
 use axum::response::IntoResponse;
@@ -15,9 +14,11 @@ use http::uri::Authority;
 use http::{HeaderValue, Method, Request, Response};
 use quorate_call::wire::Foreign;
 use quorate_call::{Changes, Message};
+use quorate_port::time_limit::TimeLimit;
 use quorate_port::{
     API_PREFIX, Backend, Call, PROTOBUF, guard::Guard, guard::NoTokens, is_grpc, metrics::Stopwatch,
 };
+use quorate_protocol::GroupId;
 use tonic::Status;
 
 use crate::calls::Calls;
@@ -105,10 +106,22 @@ impl Backend for Gateway {
 
     async fn call(&self, call: Call<'_, NoTokens>) -> Result<Message, Status> {
         let Call { method, caller, request, deadline, delivery, .. } = call;
-        let (watch, began) = (Stopwatch::start(method.into()), Instant::now());
+        let watch = Stopwatch::start(method.into());
         let answer = self.calls.call(&self.cluster, method, caller, delivery, request, deadline).await;
-        self.pace.note_call(began.elapsed());
-        watch.stop(answer)
+        watch.stop_and_tell(answer, |took| self.pace.note_call(took))
+    }
+
+    /// Its search for a node ends by the caller's limit, so it needs no timer.
+    async fn read_plainly(
+        &self,
+        call: Call<'static, NoTokens>,
+        group: GroupId,
+        _: TimeLimit,
+    ) -> Result<Message, Status> {
+        let Call { method, caller, request, deadline, .. } = call;
+        let watch = Stopwatch::start(method.into());
+        let answer = self.calls.read_plainly(&self.cluster, (method, group), caller, request, deadline).await;
+        watch.stop_and_tell(answer, |took| self.pace.note_call(took))
     }
 
     fn watch(&self, request: Bytes, _: Option<NoTokens>) -> Changes {

@@ -308,7 +308,17 @@ impl Config {
         self.workers.unwrap_or_else(cores).min(self.cluster.partitions.into())
     }
 
-    /// The size of the store's cache: `cache_mib`, or else an eighth of the node's memory.
+    /// The part of the cache that holds the reads which the workers have last answered.
+    pub fn kept_reads_mib(&self) -> usize {
+        self.cache_size_mib() / 16
+    }
+
+    /// The rest, which is the store's.
+    pub fn store_cache_mib(&self) -> usize {
+        self.cache_size_mib() - self.kept_reads_mib()
+    }
+
+    /// The size of the node's cache: `cache_mib`, or else an eighth of its memory.
     pub fn cache_size_mib(&self) -> usize {
         self.cache_mib.unwrap_or_else(|| crate::memory::cache_mib(self.memory().mib))
     }

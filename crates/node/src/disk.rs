@@ -21,7 +21,7 @@ fn options(config: &Config) -> Options {
     Options {
         shards: config.cluster.shards,
         partitions: config.cluster.partitions,
-        cache_bytes: config.cache_size_mib() << 20,
+        cache_bytes: config.store_cache_mib() << 20,
     }
 }
 

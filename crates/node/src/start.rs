@@ -128,7 +128,7 @@ impl Node {
         });
         tokio::spawn(crate::memory::keep_within(
             config.memory().mib,
-            config.cache_size_mib(),
+            config.store_cache_mib(),
             Arc::downgrade(&store),
         ));
         tokio::spawn(notices::keep_logging(workers.clone(), directory.clone()));

@@ -9,13 +9,14 @@ use http::{Request, Response};
 use quorate_admission::Priority;
 use quorate_call::message::Message;
 use quorate_call::{Changes, Method};
-use quorate_protocol::Tenant;
+use quorate_protocol::{GroupId, Tenant};
 use quorate_turn::admission::Admission;
 use tonic::Status;
 
 use super::delivery::Delivery;
 use crate::caller::Caller;
 use crate::guard::{Guard, Keeper};
+use crate::time_limit::TimeLimit;
 
 /// A Datastore call that has arrived whole.
 #[derive(Clone)]
@@ -40,7 +41,7 @@ pub struct Call<'a, P> {
 pub type PassOf<B> = <<B as Backend>::Keeper as Keeper>::Pass;
 
 /// Answers the requests of all the connections that one thread serves.
-pub trait Backend: 'static {
+pub trait Backend: Sized + 'static {
     /// Who judges its tokens.
     type Keeper: Keeper;
 
@@ -94,6 +95,17 @@ pub trait Backend: 'static {
 
     /// Answers a Datastore call.
     fn call(&self, call: Call<'_, PassOf<Self>>) -> impl Future<Output = Result<Message, Status>>;
+
+    /// Answers a call that is a [plain read](quorate_call::plain) of this group, and ends by the `limit`. Many wait at once, so
+    /// the future should be small.
+    fn read_plainly(
+        &self,
+        call: Call<'static, PassOf<Self>>,
+        _: GroupId,
+        limit: TimeLimit,
+    ) -> impl Future<Output = Result<Message, Status>> {
+        Box::pin(limit.bound(self, self.call(call)))
+    }
 
     /// Answers an encoded `WatchRequest`.
     fn watch(&self, request: Bytes, pass: Option<PassOf<Self>>) -> Changes;

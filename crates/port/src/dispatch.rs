@@ -39,7 +39,7 @@ use crate::backend::PassOf;
 use crate::caller::Caller;
 use crate::guard::{Guard, Pass};
 
-const GRPC_SERVICES: [&str; 3] =
+pub(crate) const GRPC_SERVICES: [&str; 3] =
     ["/google.datastore.v1.Datastore/", "/google.datastore.admin.v1.DatastoreAdmin/", "/quorate.v1.Quorate/"];
 /// The longest that we work on a call, whatever its client would wait.
 pub const MAX_CALL_TIME: Duration = Duration::from_secs(60);
@@ -59,6 +59,8 @@ pub struct Dispatcher<B> {
     pub is_behind: Cell<bool>,
     pub greeting: Greeting,
     pub receipts: Receipts,
+    /// So many more of its reads take the general way, because one of its calls has been invalid.
+    pub(crate) reads_to_check: Cell<u32>,
     turns_for_routes: Semaphore,
 }
 
@@ -73,6 +75,7 @@ impl<B: Backend> Dispatcher<B> {
             is_behind: Cell::new(false),
             greeting: Greeting::default(),
             receipts: Receipts::default(),
+            reads_to_check: Cell::new(0),
             turns_for_routes: Semaphore::new(ROUTES_AT_ONCE),
         }
     }
@@ -95,14 +98,22 @@ impl<B: Backend> Dispatcher<B> {
         delivery: Option<&Delivery<'_>>,
     ) -> Result<Bytes, Status> {
         let failure = failure_on(delivery, head.text(":path").unwrap_or_default(), &head);
-        let observed = self.observe(head.text(":path").unwrap_or_default(), &head);
+        let observed = self.observe(head.text(":path").and_then(method_of), &head);
         observed.answer(pin!(self.answer_grpc(head, incoming, waited, delivery)), failure).await
     }
 
     /// The limit of a call to this path, whose head is read now and may have `waited` so long in the socket.
     fn time_limit(&self, path: &str, headers: &impl Fields, waited: Option<Duration>) -> TimeLimit {
-        let Some(method) = method_of(path) else { return TimeLimit::NONE };
-        let library = || Library::of(headers);
+        method_of(path)
+            .map_or(TimeLimit::NONE, |method| self.limit_of(method, || Library::of(headers), waited))
+    }
+
+    pub(crate) fn limit_of(
+        &self,
+        method: Method,
+        library: impl Fn() -> Library,
+        waited: Option<Duration>,
+    ) -> TimeLimit {
         TimeLimit::new(method, library, self.arrivals.surely_waited(), self.greeting.wait_of_call(waited))
     }
 
@@ -157,7 +168,7 @@ impl<B: Backend> Dispatcher<B> {
         let timeout = grpc::timeout(&head);
         delivery
             .inspect(|it| it.expires.set(timeout.filter(|&it| it <= MAX_CALL_TIME).map(|it| uptime() + it)));
-        let deadline = Instant::now() + timeout.unwrap_or(MAX_CALL_TIME).min(MAX_CALL_TIME);
+        let deadline = deadline_after(timeout);
         let project = grpc::project(&head).filter(|it| it.len() <= MAX_PROJECT_BYTES).map(str::to_owned);
         let (library, pass) = (Library::of(&head), self.guard().for_grpc(&head));
         let conduct = Conduct::of(library, &head);
@@ -224,21 +235,17 @@ impl<B: Backend> Dispatcher<B> {
         Ok(uploader(project, pass))
     }
 
-    fn caller(&self, method: Method, library: Library, limit: TimeLimit) -> Caller {
+    pub(crate) fn caller(&self, method: Method, library: Library, limit: TimeLimit) -> Caller {
         Caller::new(library, method.writes().then(|| self.arrivals.clone())).answered_by(limit.end())
     }
 
-    fn priority(&self) -> Priority {
+    pub(crate) fn priority(&self) -> Priority {
         if self.connection.is_light() { Priority::Normal } else { Priority::Bulk }
     }
 
     async fn call(&self, mut call: Call<'_, PassOf<B>>, waited: Option<Duration>) -> Result<Message, Status> {
         let method = call.method;
-        if self.backend.sheds_a_connection() {
-            self.connection.ask_to_end();
-            // The connection must hear of that before the answer, which then announces it.
-            tokio::task::yield_now().await;
-        }
+        self.shed_if_asked().await;
         let mut parsed_gql = None;
         if translate::has_gql(method, &call.request) {
             let tenant = self.translator(project_of(method, &call.request), call.pass.as_ref())?;
@@ -273,8 +280,19 @@ impl<B: Backend> Dispatcher<B> {
         answer.map(|reply| relay::splice(&[reply.bytes(), &parsed].concat(), None))
     }
 
+    pub(crate) async fn shed_if_asked(&self) {
+        if self.backend.sheds_a_connection() {
+            self.connection.ask_to_end();
+            // The connection must hear of that before the answer, which then announces it.
+            tokio::task::yield_now().await;
+        }
+    }
+
     /// Tells the connection's credit how a call has ended.
     pub fn note_outcome(&self, code: Code) {
+        if code == Code::InvalidArgument {
+            self.reads_to_check.set(super::plain::READS_CHECKED_AFTER_A_MISTAKE);
+        }
         match code {
             Code::Ok if self.connection.is_deaf() => self.credit.note_bad_call(),
             Code::Ok => self.credit.note_success(),
@@ -319,7 +337,7 @@ impl<B: Backend> Dispatcher<B> {
                 failure_on(delivery, request.uri().path(), request.headers()),
                 rest::Encoding::of(request.headers()),
             );
-            let observed = self.observe(request.uri().path(), request.headers());
+            let observed = self.observe(method_of(request.uri().path()), request.headers());
             let answer = observed.answer(pin!(self.over_rest(request, waited, delivery)), failure).await;
             return rest::respond(encoding, answer);
         }
@@ -441,6 +459,11 @@ impl<B: Backend> Dispatcher<B> {
     }
 }
 
+/// When we stop working on a call whose client waits for this long from now.
+pub(crate) fn deadline_after(timeout: Option<Duration>) -> Instant {
+    Instant::now() + timeout.unwrap_or(MAX_CALL_TIME).min(MAX_CALL_TIME)
+}
+
 /// The memory that a decoded head takes beyond an ordinary one's. It is charged if the head is kept while its request waits.
 pub fn weight_of(head: &Parts) -> usize {
     const FIELD_BYTES: usize = 256;
@@ -494,7 +517,7 @@ pub fn uploader(claimed: Option<&str>, pass: Option<&impl Pass>) -> Tenant {
 }
 
 /// A reply that the connection has no room for is dropped, unless it reports a write.
-fn deliver(method: Method, reply: Message, mut charge: Charge) -> Result<Bytes, Status> {
+pub(crate) fn deliver(method: Method, reply: Message, mut charge: Charge) -> Result<Bytes, Status> {
     let room = charge.add(reply.bytes().len());
     if !method.writes() {
         room?;

@@ -27,7 +27,7 @@ use tokio::task::yield_now;
 use tokio::time::timeout;
 use tonic::Status;
 
-use super::backend::Backend;
+use super::backend::{Backend, PassOf};
 use super::backlog::Backlog;
 use super::backpressure::{Backpressure, Ration};
 use super::body::Source;
@@ -36,6 +36,7 @@ use super::delivery::{Receipt, Receipts};
 use super::dispatch::{Dispatcher, failure_of, method_of};
 use super::frames::PREFACE_BYTES;
 use super::limits::{HANDSHAKE, MAX_HEADER_BYTES};
+use super::plain::PlainRead;
 use super::tasks::Tasks;
 use super::{body, grpc, watch};
 
@@ -101,6 +102,8 @@ pub async fn converse(
     wire.borrow_mut().receive(&preface, &mut events).map_err(breach)?;
     dispatcher.greeting.note(opened);
     let (mut calls, mut backlog, mut grace) = (Tasks::default(), Backlog::<Read>::default(), None);
+    // Plain reads wait only for their backend, and have small futures.
+    let mut reads = Tasks::default();
     let (mut calls_of_ration, mut most_waiting, mut abandoned, mut malformed) = (0, 0, 0, 0);
     // Whether every call has had its whole answer written.
     let mut is_idle = false;
@@ -125,6 +128,7 @@ pub async fn converse(
                 }
                 Event::Reset(id) => {
                     calls.cancel(id.into());
+                    reads.cancel(id.into());
                     receipts.settle(id, None);
                 }
                 Event::Abandoned => abandoned += 1,
@@ -145,8 +149,13 @@ pub async fn converse(
             return Poll::Ready(received.map(|()| Ending::CutShort));
         }
         calls.poll(cx, CALLS_ENDED_IN_A_ROUND + events.len());
-        let mut begin = |id: StreamId, head, body, waited| {
-            calls.start(id.into(), || call(dispatcher, head, body, waited))
+        reads.poll(cx, CALLS_ENDED_IN_A_ROUND + events.len());
+        let mut begin = |id: StreamId, head, mut body, waited| {
+            let Incoming { is_whole, aside, .. } = &mut body;
+            match is_whole.then(|| dispatcher.take_plain_read(&head, aside, waited)).flatten() {
+                Some(read) => reads.start(id.into(), || read_plainly(dispatcher, wire, id, read)),
+                None => calls.start(id.into(), || call(dispatcher, head, body, waited)),
+            }
         };
         backlog.begin_round();
         while !backlog.is_empty()
@@ -218,15 +227,17 @@ pub async fn converse(
         connection.note_streams(streams);
         // Calls that wait are charged, and other streams are not. No commit has begun on a stranger's connection, so
         // none can apply twice if that is closed.
-        most_waiting = calls.len().max(most_waiting);
-        let is_useless = (is_behind && calls.is_empty() && connection.has_only_failed())
+        let waiting = calls.len() + reads.len();
+        most_waiting = waiting.max(most_waiting);
+        let is_useless = (is_behind && waiting == 0 && connection.has_only_failed())
             || (streams > most_waiting + RESERVED_STREAMS && !connection.is_proven());
         if is_useless { Poll::Ready(Ok(Ending::CutShort)) } else { Poll::Pending }
     })
     .await;
     drop((socket, events, backlog));
-    while calls.len() > CALLS_ENDED_IN_A_ROUND {
+    while calls.len() + reads.len() > CALLS_ENDED_IN_A_ROUND {
         calls.cancel_some(CALLS_ENDED_IN_A_ROUND);
+        reads.cancel_some(CALLS_ENDED_IN_A_ROUND);
         yield_now().await;
     }
     ended
@@ -292,6 +303,19 @@ fn poll_send(
         }
     }
     Pin::new(socket).poll_flush(cx)
+}
+
+async fn read_plainly<B: Backend>(
+    dispatcher: &Dispatcher<B>,
+    wire: &RefCell<Wire>,
+    id: StreamId,
+    read: PlainRead<PassOf<B>>,
+) {
+    if B::FOLLOWS_ANSWERS {
+        wire.borrow_mut().mark_dispensable(id);
+    }
+    let answer = dispatcher.read_plainly(read).await.inspect_err(|_| dispatcher.connection.failed());
+    grpc::respond(&mut wire.borrow_mut(), id, answer);
 }
 
 async fn call(

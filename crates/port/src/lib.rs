@@ -20,6 +20,7 @@ mod limits;
 mod listener;
 pub mod metrics;
 pub mod observed;
+mod plain;
 pub mod rest;
 mod sequels;
 pub mod tasks;

@@ -96,13 +96,14 @@ impl From<Method> for CallKind {
 pub struct Stopwatch {
     kind: CallKind,
     began: Instant,
+    took: Option<Duration>,
     code: Code,
 }
 
 impl Stopwatch {
     /// Starts to time a call.
     pub fn start(kind: CallKind) -> Stopwatch {
-        Stopwatch { kind, began: Instant::now(), code: Code::Cancelled }
+        Stopwatch { kind, began: Instant::now(), took: None, code: Code::Cancelled }
     }
 
     /// Records the call, with its result.
@@ -110,11 +111,21 @@ impl Stopwatch {
         self.code = result.as_ref().map_or_else(Status::code, |_| Code::Ok);
         result
     }
+
+    /// The same, and tells how long the call has taken.
+    pub fn stop_and_tell<T>(
+        mut self,
+        result: Result<T, Status>,
+        tell: impl FnOnce(Duration),
+    ) -> Result<T, Status> {
+        tell(*self.took.insert(self.began.elapsed()));
+        self.stop(result)
+    }
 }
 
 impl Drop for Stopwatch {
     fn drop(&mut self) {
-        let took = self.began.elapsed();
+        let took = self.took.unwrap_or_else(|| self.began.elapsed());
         match self.kind {
             CallKind::Read => note_read(took),
             CallKind::Commit => UNFLUSHED.with(|[_, commits]| commits.observe(took.as_secs_f64())),

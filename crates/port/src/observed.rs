@@ -15,7 +15,7 @@ use quorate_trace::{Ended, Parent, Spent, Tag, Trace, Wait};
 use tonic::{Code, Status};
 
 use crate::Backend;
-use crate::dispatch::{Dispatcher, MAX_CALL_TIME, method_of};
+use crate::dispatch::{Dispatcher, MAX_CALL_TIME};
 use crate::metrics::OUR_FAULT;
 
 /// A call is slow from so many milliseconds on, if this variable is set.
@@ -119,11 +119,11 @@ impl Observed {
 }
 
 impl<B: Backend> Dispatcher<B> {
-    /// Begins to follow a client's call to this path, whose head is read now.
-    pub(crate) fn observe(&self, path: &str, headers: &impl Fields) -> Observed {
+    /// Begins to follow a client's call of this method, whose head is read now.
+    pub(crate) fn observe(&self, method: Option<Method>, headers: &impl Fields) -> Observed {
         // A call that a gateway has passed on unread has no socket of its own, and would seem as old as the machine.
         let waited = Some(self.arrivals.surely_waited()).filter(|&it| it < MAX_CALL_TIME).unwrap_or_default();
-        Observed::begin(method_of(path), Tag::new(headers.text("traceparent")), B::OWN_TIME, waited)
+        Observed::begin(method, Tag::new(headers.text("traceparent")), B::OWN_TIME, waited)
     }
 }
 

@@ -10,7 +10,7 @@ use std::task::{Context, Poll};
 use futures_util::FutureExt;
 use quorate_protocol::{
     Answer, Batch, GroupId, Host, Instant, Job, Lane, Message, NodeId, Notice, Partition, RegionSet, Saved,
-    Seq, Settings, Shard, Slot, Ticket,
+    Seq, Settings, Shard, Ticket,
 };
 use quorate_storage::{Error, Reach};
 use quorate_transport::bulk::spare_laggards;
@@ -247,16 +247,16 @@ impl Driver {
         }
     }
 
-    /// The group's last applied slot, if the group is in memory and that slot is confirmed.
-    pub(crate) fn settled_slot(&self, group: GroupId) -> Option<Slot> {
-        self.state_mut().host.confirmed(group).and_then(|(slot, is_last)| is_last.then_some(slot))
+    /// The group's last applied slot and its digest, if the group is in memory and that slot is confirmed.
+    pub(crate) fn settled(&self, group: GroupId) -> Option<quorate_protocol::Confirmed> {
+        self.state_mut().host.settled(group)
     }
 
-    /// Whether a current read that has just been answered from the state after `slot` may leave now. These are the two
+    /// Whether a current read that has been answered from this `state` may leave now. These are the two
     /// questions of any read, in one step. An answer that comes later is dropped.
     pub(crate) fn ask_both_at_once(
         &self,
-        (group, slot): (GroupId, Slot),
+        (group, state): (GroupId, quorate_protocol::Confirmed),
         is_fresh: impl FnOnce(&mut Host, Instant, Ticket),
         is_confirmed: impl FnOnce(&mut Host, Instant, Ticket),
     ) -> bool {
@@ -269,7 +269,7 @@ impl Driver {
                 };
                 is_fresh(host, now, ticket);
                 // The protocol has spoken of its applied state, which must be the one that was read.
-                is_readable(host) && host.confirmed(group) == Some((slot, true)) && {
+                is_readable(host) && host.settled(group) == Some(state) && {
                     is_confirmed(host, now, ticket);
                     is_readable(host)
                 }

@@ -68,6 +68,7 @@ pub use intents::{Debt, Debts};
 pub use mailbox::PerWorker;
 pub use owners::Owners;
 pub use pool::Pool;
+pub use read::WarmReply;
 pub use shared::Options;
 pub use spread::RESTLESS_VARIABLE;
 pub use survey::{Finding, Survey, SurveyRequest};

@@ -14,6 +14,7 @@ mod global;
 mod home;
 mod ids;
 mod indexes;
+mod kept_reads;
 mod lifecycle;
 mod lookup;
 mod ordering;
@@ -96,6 +97,7 @@ pub struct Datastore {
     keeper: Option<Arc<Keeper>>,
     given_up: Arc<given_up::GivenUp>,
     commits: in_progress::CommitsInProgress,
+    kept_reads: RefCell<kept_reads::KeptReads>,
 }
 
 /// One call, and what all methods need to know of it.
@@ -142,6 +144,7 @@ impl Datastore {
                 RefCell::new(Table::with_limits(workers.workers(), |limit| memory.part_of(limit)));
             let places = RESERVED_ROLLBACKS.min(RESERVED_ROLLBACKS_OF_NODE / workers.workers().min(8));
             let (keeper, places_for_rollbacks) = (keeper.clone(), Semaphore::new(places));
+            let room_for_reads = (node.config().kept_reads_mib() << 20) / workers.workers();
             let datastore = Rc::new(Datastore {
                 node,
                 router,
@@ -152,6 +155,7 @@ impl Datastore {
                 keeper,
                 given_up: Arc::clone(&given_up),
                 commits: Default::default(),
+                kept_reads: kept_reads::KeptReads::new(room_for_reads, uptime()).into(),
             });
             tokio::task::spawn_local(datastore.clone().keep_expiring());
             datastore
@@ -166,6 +170,7 @@ impl Datastore {
     async fn keep_expiring(self: Rc<Self>) {
         loop {
             tokio::time::sleep(EXPIRE_EVERY).await;
+            self.kept_reads.borrow_mut().expire(uptime());
             let held = self.transactions.borrow_mut().expire(uptime());
             held.into_iter()
                 .filter_map(|it| it.snapshot)

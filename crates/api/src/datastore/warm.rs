@@ -4,15 +4,16 @@
 
 use std::time::Instant;
 
+use bytes::Bytes;
 use quorate_call::envelope::Part;
 use quorate_call::message::{HEADER, Message};
 use quorate_call::prepare::{Action, Sender, prepare};
 use quorate_call::wire::Stamps;
-use quorate_call::{Order, project_of};
+use quorate_call::{Method, Order, project_of};
 use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
 use quorate_entity::weight::Weighed;
-use quorate_entity::{Period, tenant_of};
-use quorate_protocol::{ReadStamp, Tenant};
+use quorate_entity::{Period, Read, tenant_of};
+use quorate_protocol::{GroupId, ReadStamp, Tenant};
 use quorate_txn::Step;
 use quorate_worker::Consistency;
 
@@ -38,28 +39,34 @@ impl Datastore {
         let (began, project, worker) = (Instant::now(), project_of(method, request)?, self.router.worker());
         let (tenant, grant) = (tenant_of(project.as_bytes()), pass.map(|pass| &*pass.grant));
         grant.map_or(Ok(()), |grant| grant.check(Access::Read, Some(project))).ok()?;
-        (self.node.check_open().is_ok() && !Part::Request(method).outweighs(request, MAX_WEIGHT))
-            .then_some(())?;
-
-        let prepared =
-            prepare(method, request, Sender { grant, habits: library.habits(), ..Sender::default() }).ok()?;
-        let (Action::Read(reads, options), None) = (prepared.action, prepared.handle) else { return None };
-        let strong = ConsistencyType::ReadConsistency(ReadConsistency::Strong.into());
-        let is_current = options.and_then(|it| it.consistency_type).is_none_or(|it| it == strong);
-        let [(group, read)] = &reads[..] else { return None };
-        (is_current && !prepared.is_timed && prepared.notes.is_empty() && read.continuation().is_none())
-            .then_some(())?;
-
+        self.node.check_open().ok()?;
         let stamp = stamps.iter().find(|(node, _)| *node == self.node.id()).map(|(_, stamp)| *stamp);
-        let reply = worker.read_warm(*group, read, stamp.filter(|it| *it != ReadStamp::BARRIER)?)?;
-        let (size, replies) = (reply.body.len() + read_time::MAX_BYTES, [reply]);
-        let time = read_time::version_within(self, Period::of(&replies), Consistency::Current, began, 0);
-        let time = time.and_then(|it| read_time::read_time_of(self, it));
-        let message = join(&replies, size, |out| read_time::put(method, time, out, HEADER)).ok()?;
+        let stamp = stamp.filter(|it| *it != ReadStamp::BARRIER)?;
+
+        let parse =
+            || current_read(method, request, Sender { grant, habits: library.habits(), ..Sender::default() });
+        let message = self.kept_reads.borrow_mut().answer((method, library), request, parse, |kept| {
+            let reply = worker.read_warm(kept.group, &kept.read, stamp, &mut kept.last)?;
+            let (size, replies) = (reply.body.len() + read_time::MAX_BYTES, std::slice::from_ref(reply));
+            let time = read_time::version_within(self, Period::of(replies), Consistency::Current, began, 0);
+            let time = time.and_then(|it| read_time::read_time_of(self, it));
+            join(replies, size, |out| read_time::put(method, time, out, HEADER)).ok()
+        })?;
         pass.map_or(Ok(()), |pass| pass.recheck_for_result(false)).ok()?;
         self.router.note_answer();
         note_warm_read(began.elapsed());
         quorate_trace::ledger::note_project(tenant, project);
         Some((tenant, message))
     }
+}
+
+/// The request as a read of one group, if it is a current one outside a transaction, and continues no other.
+fn current_read(method: Method, request: &Bytes, sender: Sender) -> Option<(GroupId, Read)> {
+    (!Part::Request(method).outweighs(request, MAX_WEIGHT)).then_some(())?;
+    let prepared = prepare(method, request, sender).ok()?;
+    let (Action::Read(mut reads, options), None) = (prepared.action, prepared.handle) else { return None };
+    let strong = ConsistencyType::ReadConsistency(ReadConsistency::Strong.into());
+    let is_current = options.and_then(|it| it.consistency_type).is_none_or(|it| it == strong);
+    let is_plain = is_current && !prepared.is_timed && prepared.notes.is_empty();
+    reads.pop().filter(|(_, read)| is_plain && reads.is_empty() && read.continuation().is_none())
 }

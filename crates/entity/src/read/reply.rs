@@ -122,6 +122,11 @@ impl Reply {
         self.request == read.checksum && self.is_sound()
     }
 
+    /// Whether a `read` that has been kept beside it is still the one that it has answered.
+    pub fn is_still_for(&self, read: &Read) -> bool {
+        self.request == read.checksum()
+    }
+
     /// Fills in the note of an unfinished batch's end cursor, in a `copy` of the body.
     pub fn write_note(&self, copy: &mut [u8], note: &CursorNote) {
         let blank = self.unfinished.and_then(|offset| copy.get_mut(offset..)?.first_chunk_mut());

@@ -200,6 +200,22 @@ impl Calls {
         Ok(if begun.is_some() { relay::splice(reply.bytes(), begun.as_ref()) } else { reply })
     }
 
+    /// Answers a [plain read](quorate_call::plain) of this group, which its node checks. It may be dropped at any time.
+    pub async fn read_plainly(
+        &self,
+        nodes: &impl Nodes,
+        (method, group): (Method, quorate_protocol::GroupId),
+        caller: Caller,
+        request: Bytes,
+        deadline: Instant,
+    ) -> Result<Message, Status> {
+        let (order, end) = (Order::plain(method, caller.library, request), caller.end_of_call(deadline));
+        // Only transactions need the database's name.
+        let (Calls { coordinator, highest, .. }, database) = (self, [""; 2]);
+        let call = Call { coordinator, highest, nodes, caller, delivery: None, database, deadline, end };
+        call.send(To::Group(Some(group)), &order, call.within(WRITE_LIFE)).await.1
+    }
+
     async fn draw_terms(&self, nodes: &impl Nodes, read_only: bool, end: Instant) -> Result<Terms, Status> {
         let begun = nodes.running_time(end.min(Instant::now() + WRITE_LIFE)).await?;
         Ok(self.terms_at(begun, read_only))

@@ -7,7 +7,7 @@ mod strays;
 
 use futures_util::FutureExt;
 use quorate_call::options::named_transaction;
-use quorate_call::{Message, Method};
+use quorate_call::{Library, Message, Method};
 use tonic::Status;
 
 use crate::backend::{Backend, Call, PassOf};
@@ -18,7 +18,7 @@ pub fn call<'a, B: Backend>(
     call: Call<'a, PassOf<B>>,
 ) -> impl Future<Output = Result<Message, Status>> {
     match call.method {
-        Method::RunQuery if call.caller.library.habits().is_unexamined => {
+        _ if follows_batches(call.method, call.caller.library) => {
             Box::pin(batches::call(backend, call)).left_future().left_future()
         }
         Method::Lookup
@@ -30,12 +30,22 @@ pub fn call<'a, B: Backend>(
     }
 }
 
+/// Whether the port must follow this call from batch to batch.
+pub fn follows_batches(method: Method, library: Library) -> bool {
+    method == Method::RunQuery && library.habits().is_unexamined
+}
+
+/// Gives a lookup the notes of the one whose keys it asks for. What this returns must see the answer.
+pub fn begin_lookup<P>(call: &mut Call<P>) -> Option<deferred::Lookup> {
+    (call.method == Method::Lookup)
+        .then(|| deferred::Lookup::begin(call.caller.library, call.caller.conduct, &mut call.request))
+}
+
 fn with_notes<'a, B: Backend>(
     backend: &'a B,
     mut call: Call<'a, PassOf<B>>,
 ) -> impl Future<Output = Result<Message, Status>> {
-    let lookup = (call.method == Method::Lookup)
-        .then(|| deferred::Lookup::begin(call.caller.library, call.caller.conduct, &mut call.request));
+    let lookup = begin_lookup(&mut call);
     backend.call(call).then(async |answer| match lookup {
         Some(lookup) => lookup.end(answer).await,
         None => answer,

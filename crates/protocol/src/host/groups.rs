@@ -234,6 +234,14 @@ impl Host {
             .or_else(|| Some(cache.get_mut(id, false)?.confirmation()))
     }
 
+    /// The state of a group that is in memory, unless it has applied a slot that is not confirmed yet.
+    pub fn settled(&mut self, id: GroupId) -> Option<crate::Confirmed> {
+        match self.groups.busy.get(&id) {
+            Some(busy) => busy.group.settled(),
+            None => self.groups.cache.get_mut(id, false)?.settled(),
+        }
+    }
+
     /// Whether too few of the group's replicas can be heard to confirm anything.
     pub fn is_alone(&mut self, id: GroupId) -> bool {
         let replica = self.replicas.get_mut(id.shard(self.env.settings.shards));

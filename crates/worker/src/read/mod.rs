@@ -13,6 +13,8 @@ mod provisional;
 mod steps;
 mod warm;
 
+pub use warm::WarmReply;
+
 use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::rc::Rc;

@@ -4,26 +4,72 @@
 //! `journal/speed/a-warm-read-is-a-plain-function.md` has the trials.
 
 use quorate_entity::{Meter, Read, Reply, read_metered};
-use quorate_protocol::{GroupId, Head, ReadStamp};
+use quorate_protocol::{Confirmed, GroupId, Head, ReadStamp, Slot};
 
 use super::plan::ReadPlan;
 use super::steps::Reading;
 use crate::Worker;
 use crate::evaluate::ORDINARY;
 
+/// The answer to a warm read. It may be given again for as long as its group is in the same state.
+pub struct WarmReply {
+    /// Whoever gives out its body must check that it [is sound](Reply::is_sound) afterwards.
+    pub reply: Reply,
+    /// The digest tells this state from another one after the same slot, which a repair may have put in its place.
+    state: Confirmed,
+}
+
+impl WarmReply {
+    fn holds_for(&self, read: &Read, state: Confirmed) -> bool {
+        self.state == state && self.reply.is_still_for(read)
+    }
+}
+
 impl Worker {
-    /// The answer to a current read outside a transaction, if it is warm. The caller must count the reply's memory.
+    /// The answer to a current read outside a transaction, if it is warm. `last` may hold an earlier answer to the same read, and
+    /// is left with the new one. The caller must count the reply's memory.
     ///
     /// Nothing else happens on this thread meanwhile, so the steps may come in another order. The protocol is asked last, so that
     /// it does not count a read twice which turns out to be cold.
-    pub fn read_warm(&self, group: GroupId, read: &Read, stamp: ReadStamp) -> Option<Reply> {
+    pub fn read_warm<'a>(
+        &self,
+        group: GroupId,
+        read: &Read,
+        stamp: ReadStamp,
+        last: &'a mut Option<WarmReply>,
+    ) -> Option<&'a Reply> {
         let (driver, plan) = (self.driver(self.options().partition_of(group)), ReadPlan::CURRENT);
         let is_free = driver.is_here() && self.check_in_service().is_ok();
-        let slot = is_free.then(|| driver.settled_slot(group))??;
+        let state = is_free.then(|| driver.settled(group))??;
         let reading = Reading { worker: self, driver, group, read, plan };
+        match last.as_mut().filter(|it| it.holds_for(read, state)) {
+            // It costs only its bytes this time.
+            Some(it) => it.reply.work = 0,
+            None => {
+                *last = self.reply_from_memory(&reading, state.slot).map(|reply| WarmReply { reply, state })
+            }
+        }
+        let reply = &mut last.as_mut()?.reply;
+        let is_answered = !self.may_follow_lost_writes(group, read, reply)
+            && driver.ask_both_at_once(
+                (group, state),
+                reading.is_fresh(plan.freshness?, stamp),
+                reading.is_confirmed(reply.slot),
+            )
+            && read.is_meant_for(group, false);
+        self.meters.borrow_mut().reads += usize::from(is_answered);
+        reply.holds_until = self.closed_for(group, plan.freshness);
+        is_answered
+            .then_some(&*reply)
+            .inspect(|it| crate::costs::note_read(self.options(), group, read, Some(it)))
+    }
+
+    /// A whole answer from the state after `slot`, if that is in memory, and this region may serve it under a lease.
+    fn reply_from_memory(&self, reading: &Reading, slot: Slot) -> Option<Reply> {
+        let &Reading { group, read, .. } = reading;
         let may_serve =
             |head: Head| head.applied == slot && head.lease_regions.contains(self.options().me.region);
-        let mut reply = match reading.kept_reply() {
+        let reply = match reading.kept_reply() {
             Some((reply, head)) => may_serve(head).then_some(reply)?,
             None => {
                 let view = reading.present_view().ok().filter(|view| may_serve(view.head()))?;
@@ -34,20 +80,6 @@ impl Worker {
             }
         };
         let is_whole = reply.unfinished.is_none() && reply.needs_room.is_none() && reply.check_end().is_ok();
-        let is_answered = is_whole
-            && !reply.is_unfinished
-            && !self.may_follow_lost_writes(group, read, &reply)
-            && driver.ask_both_at_once(
-                (group, reply.slot),
-                reading.is_fresh(plan.freshness?, stamp),
-                reading.is_confirmed(reply.slot),
-            )
-            && read.is_meant_for(group, false)
-            && reply.answers(read);
-        self.meters.borrow_mut().reads += usize::from(is_answered);
-        reply.holds_until = self.closed_for(group, plan.freshness);
-        is_answered
-            .then_some(reply)
-            .inspect(|it| crate::costs::note_read(self.options(), group, read, Some(it)))
+        (is_whole && !reply.is_unfinished && reply.slot == slot && reply.answers(read)).then_some(reply)
     }
 }

@@ -159,6 +159,11 @@ impl IdleGroup {
     pub fn confirmation(&self) -> (Slot, bool) {
         (self.acceptor.confirmed.slot, self.acceptor.confirmed.slot >= self.head.applied)
     }
+
+    /// That slot with its digest, if it is the last.
+    pub fn settled(&self) -> Option<Confirmed> {
+        self.confirmation().1.then_some(self.acceptor.confirmed)
+    }
 }
 
 impl OwnCopy<'_> {

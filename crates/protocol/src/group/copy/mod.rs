@@ -126,6 +126,10 @@ impl Group {
         self.state.confirmation()
     }
 
+    pub fn settled(&self) -> Option<crate::Confirmed> {
+        self.state.settled()
+    }
+
     /// Whether a peer is known to have applied the next slot.
     pub fn is_outpaced(&self) -> bool {
         self.copy.confirmations.knows_of_more_than(self.applied()) || self.catch_up.is_transferring()

@@ -1,0 +1,111 @@
+//! The warm reads that a worker has last answered, by their requests' bytes. One that comes again is not parsed again, and
+//! while its group is in the same state it is not evaluated again either. See journal/speed/twice-the-reads.md.
+//!
+//! Nothing here makes an answer current or allowed. Each use checks the token, and asks the protocol, as any read does.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use quick_cache::unsync::{Cache, DefaultLifecycle};
+use quick_cache::{OptionsBuilder, Weighter};
+use quorate_call::{Library, Method};
+use quorate_entity::Read;
+use quorate_protocol::{GroupId, Instant};
+use quorate_worker::WarmReply;
+use rustc_hash::FxBuildHasher;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// A larger answer is rarely asked for twice, and would push out many small ones.
+const MAX_REPLY_BYTES: usize = 16 << 10;
+/// What the cache and the allocator take for each read beside its parts, at most.
+const OVERHEAD_BYTES: usize = 512;
+/// A read that has not been answered for this long is dropped within as long again. So is what it has of an erased group.
+const KEPT_FOR: Duration = Duration::from_secs(60);
+
+/// One read, and its last answer.
+pub struct KeptRead {
+    request: Box<[u8]>,
+    pub group: GroupId,
+    pub read: Read,
+    pub last: Option<WarmReply>,
+    /// What it takes without that answer.
+    bytes: usize,
+    is_in_use: Cell<bool>,
+}
+
+impl KeptRead {
+    /// An answer that depends on more than the group's state, such as a query's explanation, is made anew each time.
+    fn trim(&mut self) {
+        let is_of_its_state = self.read.is_lookup() || self.read.is_cacheable();
+        self.last.take_if(|it| !is_of_its_state || it.reply.body.len() > MAX_REPLY_BYTES);
+    }
+}
+
+#[derive(Clone)]
+struct BySize;
+
+impl Weighter<u64, KeptRead> for BySize {
+    fn weight(&self, _: &u64, kept: &KeptRead) -> u64 {
+        // A reply's buffer may have grown to twice its length.
+        (kept.bytes + kept.last.as_ref().map_or(0, |it| 2 * it.reply.body.len())) as u64
+    }
+}
+
+pub struct KeptReads {
+    /// By a hash of the request. Both that and the bytes must match, so no flipped bit turns one request into another.
+    reads: Cache<u64, KeptRead, BySize, FxBuildHasher>,
+    seed: u64,
+    swept: Instant,
+}
+
+impl KeptReads {
+    /// It takes up to about so many bytes.
+    pub fn new(bytes: usize, now: Instant) -> KeptReads {
+        let options = OptionsBuilder::new().weight_capacity(bytes as u64).build().expect("it has a capacity");
+        let reads = Cache::with_options(options, BySize, FxBuildHasher, DefaultLifecycle::default());
+        KeptReads { reads, seed: rand::random(), swept: now }
+    }
+
+    /// Has `answer` work on the read that a `request` means, which `parse` gives unless it is kept. It stays only if that succeeds.
+    pub fn answer<T>(
+        &mut self,
+        (method, library): (Method, Library),
+        request: &[u8],
+        parse: impl FnOnce() -> Option<(GroupId, Read)>,
+        answer: impl FnOnce(&mut KeptRead) -> Option<T>,
+    ) -> Option<T> {
+        let key = xxh3_64_with_seed(request, self.seed ^ ((method as u64) << 8 | library as u64));
+        let answer = |kept: &mut KeptRead| {
+            kept.is_in_use.set(true);
+            answer(kept).inspect(|_| kept.trim())
+        };
+        let mut found = self.reads.get_mut(&key).filter(|it| *it.request == *request);
+        if let Some(kept) = &mut found {
+            let answered = answer(kept);
+            drop(found);
+            if answered.is_none() {
+                self.reads.remove(&key);
+            } else if self.reads.weight() > self.reads.capacity() {
+                // An answer that has grown in its place has pushed nothing out.
+                self.reads.set_capacity(self.reads.capacity());
+            }
+            return answered;
+        }
+        drop(found);
+        let (group, read) = parse()?;
+        let bytes = OVERHEAD_BYTES + size_of::<KeptRead>() + request.len() + read.size();
+        let mut kept =
+            KeptRead { request: Box::default(), group, read, last: None, bytes, is_in_use: true.into() };
+        let answered = answer(&mut kept)?;
+        self.reads.insert(key, KeptRead { request: request.into(), ..kept });
+        Some(answered)
+    }
+
+    /// Call it every few seconds.
+    pub fn expire(&mut self, now: Instant) {
+        if now.since(self.swept) >= KEPT_FOR {
+            self.swept = now;
+            self.reads.retain(|_, kept| kept.is_in_use.replace(false));
+        }
+    }
+}
