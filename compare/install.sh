@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Fetches etcd, MongoDB and Cassandra with apt-get, micromamba and mvn into .cache, beside this script.
+# With the name of one of them, it fetches only that.
 # Nothing is installed system-wide and no service is started.
 set -euo pipefail
 
@@ -9,13 +10,24 @@ cassandra_version=${CASSANDRA_VERSION:-5.0.9}
 
 mkdir -p "$home/etcd" "$home/cassandra"
 
-cd "$home/etcd"
-rm -f ./*.deb
-apt-get download etcd-server || { apt-get update && apt-get download etcd-server; }
-dpkg-deb -x etcd-server_*.deb .
-usr/bin/etcd --version
+only=${1:-}
+is_wanted() { [[ -z $only || $only == "$1"* ]]; }
 
-[[ -x $home/mongodb/bin/mongod ]] || micromamba create --yes --quiet --prefix "$home/mongodb" --channel conda-forge mongodb=8.3.7
+if is_wanted etcd && [[ ! -x $home/etcd/usr/bin/etcd ]]; then
+    cd "$home/etcd"
+    rm -f ./*.deb
+    apt-get download etcd-server || { apt-get update && apt-get download etcd-server; }
+    dpkg-deb -x etcd-server_*.deb .
+    usr/bin/etcd --version
+fi
+
+if is_wanted mongodb && [[ ! -x $home/mongodb/bin/mongod ]]; then
+    micromamba create --yes --quiet --prefix "$home/mongodb" --channel conda-forge mongodb=8.3.7
+fi
+
+if ! is_wanted cassandra || compgen -G "$home/cassandra/lib/cassandra-all-*.jar" >/dev/null; then
+    exit 0
+fi
 
 # cassandra-all is the whole server as a jar. Importing
 # cassandra-parent pins the transitive versions to those of the release.

@@ -24,8 +24,7 @@ const usage = `usage:
   compare measure quorate|c64d4c4|5637b1b BINARY                   a build of Quorate
   compare table RESULTS
   compare plot RESULTS
-Names of steps, such as write_most, may follow a measure, which then takes only those.
-With a rate, as in write_most=9000, the search hurries there and goes on in finer steps.`
+Names of steps, such as write_most, may follow a measure, which then takes only those.`
 
 func main() {
 	log.SetFlags(log.Ltime)
@@ -51,7 +50,7 @@ func main() {
 }
 
 // measure starts a store on fresh data, runs the suite, and prints one line of JSON.
-func measure(ctx context.Context, name, path string, words []string) error {
+func measure(ctx context.Context, name, path string, only []string) error {
 	path, err := filepath.Abs(path)
 	if err != nil {
 		return err
@@ -70,10 +69,6 @@ func measure(ctx context.Context, name, path string, words []string) error {
 		system, s.open = launch.Etcd(path), backend.OpenEtcd
 	case "cassandra":
 		system, s = launch.Cassandra(path), suite{open: backend.OpenCassandra, stages: onJVM}
-	}
-	var only []string
-	if only, s.hints, err = parseSteps(words); err != nil {
-		return err
 	}
 	if s.stages, err = named(s.stages, only); err != nil {
 		return err

@@ -1,33 +1,51 @@
 #!/usr/bin/env bash
 # Measures the STORES in turn, ROUNDS times, and rewrites results/. See README.md.
+#   run.sh part STORE [STEP...]    one round of one store, printed as a line of JSON
+#   run.sh report FILE...          rewrites results/ from such lines
 set -euo pipefail
-cd "$(dirname "$0")"
+here=$(cd "$(dirname "$0")" && pwd)
+cache=$here/.cache
+go -C "$here" build -o .cache/compare .
 
-compgen -G '.cache/cassandra/lib/cassandra-all-*.jar' >/dev/null && [[ -d .cache/mongodb ]] || ./install.sh
-go build -o .cache/compare .
+part() {
+    local store=$1 path=$cache cores
+    shift
+    case $store in
+    quorate) path=${QUORATE:-$here/../target/fast/quorate} ;;
+    5637b1b | c64d4c4)
+        path=$cache/$store/target/release/quorate
+        if [[ ! -x $path ]]; then
+            mkdir -p "$cache/$store"
+            git -C "$here/.." archive "$store" | tar -x -C "$cache/$store"
+            (cd "$cache/$store" && cargo build --release --locked -p quorate)
+        fi
+        ;;
+    *) "$here/install.sh" "$store" >&2 ;;
+    esac
+    # The servers get a quarter of the cores, so that the clients and the relay are not the limit.
+    cores=$(nproc)
+    SERVER_CORES=0-$((cores / 4 - 1)) taskset -c "$((cores / 4))-$((cores - 1))" "$cache/compare" measure "$store" "$path" "$@"
+}
 
-# The servers get a quarter of the cores, so that the clients and the relay are not the limit.
-cores=$(nproc)
-export SERVER_CORES=0-$((cores / 4 - 1))
+report() {
+    cat "$@" >"$cache/report.jsonl"
+    "$cache/compare" plot "$cache/report.jsonl" >"$here/results/plot.svg"
+    mv "$cache/report.jsonl" "$here/results/runs.jsonl"
+    "$cache/compare" table "$here/results/runs.jsonl" | tee "$here/results/table.md"
+}
 
-for _ in $(seq "${ROUNDS:-3}"); do
-    for store in ${STORES:-etcd mongodb mongodb-one-set cassandra 5637b1b c64d4c4 quorate}; do
-        case $store in
-        quorate) path=../target/fast/quorate ;;
-        5637b1b | c64d4c4)
-            path=.cache/$store/target/release/quorate
-            if [[ ! -x $path ]]; then
-                mkdir -p ".cache/$store"
-                git -C .. archive "$store" | tar -x -C ".cache/$store"
-                (cd ".cache/$store" && cargo build --release --locked -p quorate)
-            fi
-            ;;
-        *) path=.cache ;;
-        esac
-        taskset -c "$((cores / 4))-$((cores - 1))" .cache/compare measure "$store" "$path"
-    done
-done >.cache/runs.jsonl
-
-mv .cache/runs.jsonl results/
-.cache/compare plot results/runs.jsonl >results/plot.svg
-.cache/compare table results/runs.jsonl | tee results/table.md
+case ${1:-all} in
+part | report) "$@" ;;
+all)
+    for _ in $(seq "${ROUNDS:-3}"); do
+        for store in ${STORES:-etcd mongodb mongodb-one-set cassandra 5637b1b c64d4c4 quorate}; do
+            part "$store"
+        done
+    done >"$cache/runs.jsonl"
+    report "$cache/runs.jsonl"
+    ;;
+*)
+    sed -n 2,4p "$0" >&2
+    exit 2
+    ;;
+esac

@@ -6,8 +6,6 @@ import (
 	"log"
 	"math"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"compare/backend"
@@ -34,8 +32,8 @@ var (
 		{"", (*probe.Probe).Write, 500, 35},
 		{"", (*probe.Probe).Read, 1000, 12},
 	}
-	// New replica sets change their primaries under their first load.
-	warmUpSets = []step{{"", (*probe.Probe).Write, 300, 30}}
+	// Each call in progress needs a connection, which a sudden load would open all at once.
+	warmUpSets = []step{{"", (*probe.Probe).Write, 100, 4}, {"", (*probe.Probe).Write, 300, 8}}
 	steady     = []step{
 		{"write", (*probe.Probe).Write, 300, 8},
 		{"read", (*probe.Probe).Read, 1000, 8},
@@ -73,20 +71,6 @@ func apart(steps []step) (stages []stage) {
 	return stages
 }
 
-// parseSteps takes words like "dark" and "read_most=90000", in which the rate is that step's hint.
-func parseSteps(words []string) (names []string, hints map[string]float64, _ error) {
-	hints = map[string]float64{}
-	for _, word := range words {
-		name, hint, hinted := strings.Cut(word, "=")
-		rate, err := strconv.ParseUint(hint, 10, 32)
-		if hinted && err != nil {
-			return nil, nil, fmt.Errorf("the rate in %q is no whole number", word)
-		}
-		names, hints[name] = append(names, name), float64(rate)
-	}
-	return names, hints, nil
-}
-
 // named keeps the steps of these names with their warm-ups, or all steps if there is no name.
 func named(stages []stage, names []string) (kept []stage, _ error) {
 	for _, name := range names {
@@ -107,7 +91,6 @@ func named(stages []stage, names []string) (kept []stage, _ error) {
 type suite struct {
 	open   backend.Open
 	stages []stage
-	hints  map[string]float64
 	run    report.Run
 }
 
@@ -134,7 +117,7 @@ func (s *suite) take(ctx context.Context, cluster launch.Cluster, step step) err
 	for _, client := range clients {
 		defer client.Close()
 	}
-	config := probe.Config{Cluster: cluster, Clients: clients, Rate: step.rate, Duration: step.seconds * time.Second, Hint: s.hints[step.name]}
+	config := probe.Config{Cluster: cluster, Clients: clients, Rate: step.rate, Duration: step.seconds * time.Second}
 	result, checks, err := probe.Run(ctx, step.workload, config)
 	if err != nil {
 		return err

@@ -3,8 +3,10 @@ package backend
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -32,10 +34,14 @@ func OpenOneMongoDB(ctx context.Context, endpoints []Endpoint) ([]Client, error)
 }
 
 func openMongo(ctx context.Context, endpoints []Endpoint, primaries []int) (clients []Client, _ error) {
+	failures := make([]error, len(primaries))
+	var preparing sync.WaitGroup
 	for set, primary := range primaries {
-		if err := prepareSet(ctx, endpoints[primary], set, primary); err != nil {
-			return nil, fmt.Errorf("MongoDB's set %d: %w", set, err)
-		}
+		preparing.Go(func() { failures[set] = prepareSet(ctx, endpoints[primary], set, primary) })
+	}
+	preparing.Wait()
+	if err := errors.Join(failures...); err != nil {
+		return nil, fmt.Errorf("preparing MongoDB's sets: %w", err)
 	}
 	journaled := true
 	for _, e := range endpoints {
@@ -59,7 +65,7 @@ func dialing(from Endpoint, set, region int) *options.ClientOptions {
 	return options.Client().SetDialer(from.Netns).SetHosts([]string{wan.Addr(region, launch.MongoPort+set)})
 }
 
-// prepareSet starts the set if it is new, and waits until its primary is at home and has the collections.
+// prepareSet starts the set if it is new, and waits until it is steady and has the collections.
 func prepareSet(ctx context.Context, e Endpoint, set, home int) (err error) {
 	client, err := mongo.Connect(dialing(e, set, home).SetDirect(true))
 	if err != nil {
@@ -72,18 +78,38 @@ func prepareSet(ctx context.Context, e Endpoint, set, home int) (err error) {
 	for rank, region := range nearest {
 		members = append(members, bson.M{"_id": rank, "host": wan.Addr(region, launch.MongoPort+set), "priority": max(3-rank, 0)})
 	}
-	settings := bson.M{"chainingAllowed": false, "heartbeatIntervalMillis": 500, "electionTimeoutMillis": 2000, "catchUpTimeoutMillis": 0}
+	// Elections keep their default of 10 s. With less, busy servers depose primaries that are well.
+	settings := bson.M{"chainingAllowed": false}
 	initiate := bson.M{"replSetInitiate": bson.M{"_id": fmt.Sprint("set", set), "members": members, "settings": settings}}
 	clustered := options.CreateCollection().SetClusteredIndex(bson.M{"key": bson.M{"_id": 1}, "unique": true})
-	for range 120 {
+	for range 240 {
 		client.Database("admin").RunCommand(ctx, initiate) // refused after the first time
 		// Only a primary takes these, and repeating them changes nothing.
 		err = cmp.Or(client.Database(mongoDatabase).CreateCollection(ctx, "counters", clustered),
-			client.Database(mongoDatabase).CreateCollection(ctx, "items", clustered))
+			client.Database(mongoDatabase).CreateCollection(ctx, "items", clustered), checkSteady(ctx, client))
 		if err == nil {
 			break
 		}
 		time.Sleep(500 * time.Millisecond)
 	}
 	return err
+}
+
+// checkSteady fails unless the client's server is the primary, and all other members have finished their first sync and vote. Until
+// then, a majority may be a distant one, and each member that joins has the set reconfigured.
+func checkSteady(ctx context.Context, client *mongo.Client) error {
+	var status struct {
+		MyState            int `bson:"myState"`
+		VotingMembersCount int `bson:"votingMembersCount"`
+		Members            []struct{ State int }
+	}
+	if err := client.Database("admin").RunCommand(ctx, bson.M{"replSetGetStatus": 1}).Decode(&status); err != nil {
+		return err
+	}
+	const primary, secondary = 1, 2
+	isUnwell := func(member struct{ State int }) bool { return member.State != primary && member.State != secondary }
+	if status.MyState != primary || status.VotingMembersCount != wan.N || slices.ContainsFunc(status.Members, isUnwell) {
+		return fmt.Errorf("the set is not steady: %+v", status)
+	}
+	return nil
 }

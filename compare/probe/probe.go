@@ -2,6 +2,7 @@
 package probe
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -21,7 +22,6 @@ type Config struct {
 	Clients  []backend.Client // one per region
 	Rate     float64          // operations per second, all regions together
 	Duration time.Duration    // of the load, or of the fault
-	Hint     float64          // a rate a little under the most that the store carries, or 0
 }
 
 // Probe is the state of one run.
@@ -111,38 +111,30 @@ func (p *Probe) MostAbsentReads(ctx context.Context) (Result, error) {
 	return p.most(ctx, p.onAbsentUsers(p.read))
 }
 
-// most raises the rate in steps, until the p99 has twice in a row been over a second.
-// Its figures are those of the last step before that.
+// most searches for the highest rate at which the p99 is within a second, and returns the figures at that rate.
 func (p *Probe) most(ctx context.Context, start starter) (Result, error) {
 	const limitMillis = 1000
 	if err := p.seedUsers(ctx); err != nil {
 		return nil, err
 	}
 	best := Result{"rate": 0}
-	for rate, misses := p.Rate, 0; misses < 2 && ctx.Err() == nil; {
+	err := search(p.Rate, func(rate float64) (bool, error) {
 		result, err := p.measure(ctx, rate, start)
-		if err != nil {
-			return nil, err
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return false, err
 		}
 		log.Printf("%.0f/s: %.0f / %.0f ms, %.0f µs; generator %.0f µs, %.0f ms late", rate,
 			result["p50"], result["p99"], result["cpu"], result["generator_cpu"], result["generator_late"])
-		if misses++; result["p99"] <= limitMillis {
-			result["rate"] = rate
-			best, rate, misses = result, p.nextRate(rate), 0
+		if result["p99"] > limitMillis {
+			// A generator that is itself late has not shown the store's limit.
+			best["generator_late_beyond"] = result["generator_late"]
+			sleep(ctx, recovery)
+			return false, nil
 		}
-	}
-	return best, nil
-}
-
-// nextRate is a quarter more. With a hint it hurries there, and then has the time for steps of a tenth.
-func (p *Probe) nextRate(rate float64) float64 {
-	switch {
-	case p.Hint == 0:
-		return rate * 1.25
-	case rate < p.Hint:
-		return min(rate*5, p.Hint)
-	}
-	return rate * 1.1
+		best, result["rate"] = result, rate
+		return true, nil
+	})
+	return best, err
 }
 
 // HotEvents has all regions insert different events into one group, each if absent.

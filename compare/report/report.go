@@ -62,6 +62,7 @@ var rows = []row{
 	{"read.cpu", "CPU of a read, at 1,000 a second", "µs", true},
 	{"read_most.rate", "The most current reads", perSecond, true},
 	{"read_most.cpu", "CPU of each, at that rate", "µs", false},
+	{"read_most.generator_late_beyond", "One step beyond it, the generator's own p99 of lateness", "ms", false},
 	{"read_absent_most.rate", "The most current reads of users that do not exist", perSecond, false},
 	{"relay.excess", "The emulator's own error, on its worst link", "ms", false},
 }
