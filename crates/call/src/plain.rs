@@ -65,3 +65,116 @@ fn only_field(mut message: &[u8], number: u32) -> Option<&[u8]> {
     let (found, content) = next_field(&mut message)?;
     content.filter(|_| found == number && message.is_empty())
 }
+
+#[cfg(test)]
+mod tests {
+    use prost::Message;
+    use quorate_entity::pb::key::{PathElement, path_element::IdType};
+    use quorate_entity::pb::read_options::ConsistencyType;
+    use quorate_entity::pb::{self, filter::FilterType, run_query_request::QueryType, value::ValueType};
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    use super::*;
+    use crate::Library;
+    use crate::relay::{Intent, examine};
+
+    fn key(root: i64) -> pb::Key {
+        let path = vec![PathElement { kind: "User".into(), id_type: Some(IdType::Id(root)) }];
+        pb::Key { partition_id: None, path }
+    }
+
+    fn lookup(roots: &[i64], consistency_type: Option<ConsistencyType>) -> (Method, Vec<u8>) {
+        let (keys, read_options) =
+            (roots.iter().copied().map(key).collect(), Some(pb::ReadOptions { consistency_type }));
+        (
+            Method::Lookup,
+            pb::LookupRequest { project_id: "mail".into(), keys, read_options, ..Default::default() }
+                .encode_to_vec(),
+        )
+    }
+
+    fn comparison(name: &str, op: i32, value: ValueType) -> pb::Filter {
+        let (property, value) = (
+            pb::PropertyReference { name: name.into() },
+            pb::Value { value_type: Some(value), ..Default::default() },
+        );
+        let filter = pb::PropertyFilter { property: Some(property), op, value: Some(value) };
+        pb::Filter { filter_type: Some(FilterType::PropertyFilter(filter)) }
+    }
+
+    fn query(kind: &str, junction: i32, root: Option<i64>) -> (Method, Vec<u8>) {
+        let ancestor = root.map(|root| comparison("__key__", 11, ValueType::KeyValue(key(root))));
+        let filters =
+            [comparison("read", 5, ValueType::BooleanValue(true))].into_iter().chain(ancestor).collect();
+        let filter_type = Some(FilterType::CompositeFilter(pb::CompositeFilter { op: junction, filters }));
+        let kind = vec![pb::KindExpression { name: kind.into() }];
+        let query = pb::Query {
+            kind,
+            filter: Some(pb::Filter { filter_type }),
+            limit: Some(20),
+            ..Default::default()
+        };
+        let query_type = Some(QueryType::Query(query));
+        (
+            Method::RunQuery,
+            pb::RunQueryRequest { project_id: "mail".into(), query_type, ..Default::default() }
+                .encode_to_vec(),
+        )
+    }
+
+    fn plain_ones() -> [(Method, Vec<u8>); 3] {
+        [
+            lookup(&[1], None),
+            lookup(&[1, 1], Some(ConsistencyType::ReadConsistency(1))),
+            query("Message", 1, Some(1)),
+        ]
+    }
+
+    fn others() -> [(Method, Vec<u8>); 8] {
+        [
+            lookup(&[], None),
+            lookup(&[1, 2], None),
+            lookup(&[1], Some(ConsistencyType::ReadConsistency(2))),
+            lookup(&[1], Some(ConsistencyType::Transaction("id".into()))),
+            lookup(&[1], Some(ConsistencyType::NewTransaction(Default::default()))),
+            query("Message", 1, None),
+            query("Message", 2, Some(1)),
+            query("__property__", 1, Some(1)),
+        ]
+    }
+
+    #[test]
+    fn only_current_reads_of_one_group_are_plain() {
+        assert!(plain_ones().iter().all(|(method, request)| target_of(*method, request).is_some()));
+        assert!(others().iter().all(|(method, request)| target_of(*method, request).is_none()));
+    }
+
+    #[test]
+    fn whatever_is_taken_for_plain_is_invalid_or_just_that_to_the_whole_check() {
+        let (mut random, mut valid) = (StdRng::seed_from_u64(86), 0);
+        let all = Vec::from_iter(plain_ones().into_iter().chain(others()));
+        for _ in 0..100_000 {
+            let (method, mut request) = all[random.random_range(..all.len())].clone();
+            if random.random_bool(0.3) {
+                request.extend(&all[random.random_range(..all.len())].1);
+            }
+            for _ in 0..random.random_range(0..3) {
+                let place = random.random_range(..request.len());
+                request[place] ^= 1 << random.random_range(0..8);
+            }
+            let Some((project, group)) = target_of(method, &request) else { continue };
+            let Ok(examined) = examine(method, &request.clone().into(), Library::None, None) else {
+                continue;
+            };
+            let is_current =
+                examined.handle.is_none() && examined.begins.is_none() && examined.sight.is_none();
+            assert!(is_current && !examined.is_global && examined.database[0] == project, "{request:?}");
+            assert!(
+                matches!(examined.intent, Intent::Read(it, others) if it == group && others.is_empty()),
+                "{request:?}"
+            );
+            valid += 1;
+        }
+        assert!(valid > 10_000, "{valid}");
+    }
+}

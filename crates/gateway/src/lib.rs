@@ -11,6 +11,7 @@
 mod calls;
 mod cluster;
 mod list;
+mod map;
 mod metrics;
 mod options;
 mod pace;

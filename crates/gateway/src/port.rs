@@ -23,8 +23,8 @@ use tonic::Status;
 
 use crate::calls::Calls;
 use crate::cluster::Cluster;
-use crate::metrics;
 use crate::pace::Pace;
+use crate::{map, metrics};
 
 pub struct Gateway {
     pub calls: Arc<Calls>,
@@ -140,10 +140,14 @@ impl Backend for Gateway {
                 Ok(text) => Ok(([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response()),
                 Err(why) => Err(Status::internal(why.to_string())),
             },
+            "/map" => {
+                self.cluster.chart_and_home().map(|(chart, home)| map::map(&chart, &chart.regions[home]))
+            }
+            "/shard" => map::shard(&self.cluster.chart_and_home()?.0, request.uri()),
             path if path.starts_with(API_PREFIX) || is_grpc(request.headers()) => self.pass_on(request).await,
             _ => Err(Status::not_found(
-                "a gateway serves only Datastore's API, /livez, /readyz and /metrics. For the console and the \
-                 operator's commands, use a node's address.",
+                "a gateway serves only Datastore's API, /livez, /readyz, /metrics, /map and /shard. For the console \
+                 and the operator's commands, use a node's address.",
             )),
         }
     }

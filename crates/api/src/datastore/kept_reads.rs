@@ -109,3 +109,58 @@ impl KeptReads {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use quorate_entity::pb::key::{PathElement, path_element::IdType};
+    use quorate_entity::{Scope, pb};
+
+    use super::*;
+
+    /// Whether the request had to be parsed.
+    fn is_parsed(
+        kept: &mut KeptReads,
+        library: Library,
+        request: u32,
+        then: impl FnOnce(&mut KeptRead) -> Option<()>,
+    ) -> bool {
+        let was_parsed = Cell::new(false);
+        let parse = || {
+            was_parsed.set(true);
+            let path = vec![PathElement { kind: "K".into(), id_type: Some(IdType::Id(1)) }];
+            Read::lookups(Scope::new("p", "").unwrap(), vec![pb::Key { partition_id: None, path }], None)
+                .unwrap()
+                .pop()
+        };
+        kept.answer((Method::Lookup, library), &request.to_le_bytes(), parse, then);
+        was_parsed.get()
+    }
+
+    #[test]
+    fn a_read_is_parsed_again_for_another_library_after_a_failure_or_a_flipped_bit_and_once_it_is_idle() {
+        let kept = &mut KeptReads::new(1 << 20, Instant(0));
+        let ask = |kept: &mut _| is_parsed(kept, Library::Go, 1, |_| Some(()));
+        assert!(ask(kept) && !ask(kept) && is_parsed(kept, Library::Java, 1, |_| Some(())));
+        assert!(!is_parsed(kept, Library::Go, 1, |_| None) && ask(kept));
+        is_parsed(kept, Library::Go, 1, |it| {
+            it.request[0] ^= 2;
+            Some(())
+        });
+        assert!(is_parsed(kept, Library::Go, 3, |_| Some(())) && ask(kept));
+        kept.expire(Instant(0) + KEPT_FOR);
+        assert!(!ask(kept));
+        kept.expire(Instant(0) + 2 * KEPT_FOR);
+        assert_eq!(kept.reads.len(), 1);
+        kept.expire(Instant(0) + 3 * KEPT_FOR);
+        assert!(ask(kept));
+    }
+
+    #[test]
+    fn it_keeps_to_its_bytes() {
+        for bytes in [0, 64 << 10] {
+            let kept = &mut KeptReads::new(bytes, Instant(0));
+            (0..10_000).for_each(|request| _ = is_parsed(kept, Library::Go, request, |_| Some(())));
+            assert!((bytes / 2048..=bytes / OVERHEAD_BYTES).contains(&kept.reads.len()));
+        }
+    }
+}

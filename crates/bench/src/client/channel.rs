@@ -77,6 +77,10 @@ impl Endpoint {
         let origin = Origin { authority: address.to_owned(), is_secure: tls.is_some(), authorization };
         Ok(Endpoint { origin, host: parsed.host().trim_matches(['[', ']']).to_owned(), tls })
     }
+
+    pub fn address(&self) -> &str {
+        &self.origin.authority
+    }
 }
 
 pub fn frame(message: &impl prost::Message) -> Bytes {

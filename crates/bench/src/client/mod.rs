@@ -6,6 +6,7 @@
 mod answer;
 mod channel;
 mod http2;
+mod map;
 pub mod request;
 mod session;
 mod wire;
@@ -23,11 +24,12 @@ pub use channel::{Channel, Credentials, Endpoint};
 pub use channel::{frame, tls_config};
 pub use googleapis_tonic_google_datastore_v1::google::datastore::v1 as pb;
 pub use http2::Method;
+pub use map::UserMap;
 pub use session::{Reading, Session};
 pub use wire::{Listing, Path};
 
 use crate::geography::Geography;
-use crate::share::{Clock, Share, dice};
+use crate::share::{Clock, Share, Slice, dice};
 
 /// Where each region's clients connect.
 #[derive(Clone, Default)]
@@ -36,6 +38,8 @@ pub struct Routes {
     pub endpoints: [Vec<Arc<Endpoint>>; 5],
     pub geography: Geography,
     pub moves: Vec<Move>,
+    /// With it, a process plays the users that it assigns, and each of those keeps to one endpoint.
+    pub map: Option<Arc<UserMap>>,
 }
 
 /// For a while, one region's clients use the other regions' nodes.
@@ -66,6 +70,7 @@ pub struct Client {
     pub geography: Geography,
     channels: [Vec<Rc<Channel>>; 5],
     moves: Vec<Move>,
+    map: Option<Arc<UserMap>>,
     share: Share,
     clock: Clock,
 }
@@ -77,9 +82,19 @@ impl Client {
             geography: routes.geography,
             channels: routes.endpoints.each_ref().map(open),
             moves: routes.moves.clone(),
-            share,
+            map: routes.map.clone(),
+            share: if routes.map.is_some() {
+                Share { process: Slice::WHOLE, thread: Slice::WHOLE }
+            } else {
+                share
+            },
             clock,
         }
+    }
+
+    /// Which of this worker's endpoints takes a user's next operation, from 0 to 1. It is `None` if another process plays that user.
+    pub fn position(&self, user: u32) -> Option<f64> {
+        self.map.as_ref().map_or_else(|| Some(fastrand::f64()), |map| map.position(user))
     }
 
     /// Connects ahead of the first request, which would otherwise pay for the handshake. Some nodes

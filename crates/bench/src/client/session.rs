@@ -70,7 +70,7 @@ impl<'a> Session<'a> {
             origin,
             user,
             first_region: client.serving(origin, user),
-            position: fastrand::f64(),
+            position: client.position(user).unwrap_or_default(),
             deadline,
             resends: true,
             errors: Vec::new(),

@@ -85,7 +85,9 @@ impl Worker {
         let (home, sharers) =
             if generator.by_home { (Some(Region::ALL[thread as usize % 5]), 5) } else { (None, 1) };
         let thread = Slice { index: thread / sharers, count: generator.threads / sharers };
-        let share = Share { process: generator.process, thread };
+        // A process that follows a map draws everybody's traffic, and drops that of the other processes' users.
+        let process = if generator.routes.map.is_some() { Slice::WHOLE } else { generator.process };
+        let share = Share { process, thread };
         let client = Client::new(&generator.routes, share, clock);
         let (record, in_flight) = Default::default();
         Worker {

@@ -101,7 +101,7 @@ impl Mailer {
             let kind = if draw < phase.writes { Kind::some_write(random) } else { Kind::some_read(random) };
             let Some(user) = popularity[due.phase].pick(slice, worker.home, random) else { return };
             let origin = users.origin(user, kind, random);
-            match worker.origins.contains(&origin) {
+            match worker.origins.contains(&origin) && worker.client.position(user).is_some() {
                 true if draw >= phase.writes + phase.reads => self.launch_large(due, user, origin),
                 true => self.launch(due, Operation { user, origin, kind }, None),
                 false => {}

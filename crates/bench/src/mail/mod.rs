@@ -137,6 +137,19 @@ impl Mail {
         self.generator.routes.moves = vec![away];
     }
 
+    /// Has the runs that follow send each user to the gateway that the map of this process's first gateway assigns.
+    pub async fn follow_map(&mut self) -> Result<()> {
+        let (Generator { routes, origins, process, .. }, data) = (&mut self.generator, self.data.clone());
+        let gateway = origins.iter().find_map(|region| routes.endpoints[region.index()].first());
+        let gateway = gateway
+            .ok_or_else(|| anyhow::anyhow!("--endpoints names no gateway in the regions of --from"))?;
+        let map = crate::client::UserMap::fetch(gateway, *process, data.users.count, move |user| {
+            data.key(user, Item::User)
+        });
+        routes.map = Some(Arc::new(map.await?));
+        Ok(())
+    }
+
     async fn load_in_bulk(&self, users: u32, contents: Contents) -> Result<u64> {
         let ours = u64::from(users) * self.generator.origins.len() as u64
             / 5

@@ -76,6 +76,12 @@ struct Many {
     /// Play only slice I of N of the users, counting from 0
     #[arg(long, value_name = "I/N", requires = "seed")]
     slice: Option<Slice>,
+    /// Send each user to the one gateway that the gateways' map assigns. With --slice, play the users of run I of N in that map
+    // In a large cluster it takes most packets off the gateways' links. It is off because the benchmark's clients do not know which
+    // node holds a group. Turn it on to see what an application would gain, and report that apart. See
+    // journal/speed/packets-at-400-machines.md.
+    #[arg(long, conflicts_with = "direct")]
+    follow_map: bool,
     /// Do only one stage, so that one preload can serve several runs
     #[arg(long, requires = "seed")]
     stage: Option<Stage>,
@@ -175,6 +181,10 @@ impl Options {
             return Ok(report);
         }
         report.condition("history", self.history());
+        if self.many.follow_map {
+            mail.follow_map().await?;
+            report.condition("map", "each user keeps to the gateway that is assigned its node, which departs from the usual rules");
+        }
         if self.saturate {
             return self.saturate(site, &mut mail, report).await;
         }

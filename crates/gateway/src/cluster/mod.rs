@@ -145,6 +145,14 @@ impl Cluster {
         self.known.chart.borrow().clone()
     }
 
+    /// The chart, and the number in it of the region that this gateway prefers, once both are known.
+    pub fn chart_and_home(&self) -> Result<(Rc<Chart>, usize), Status> {
+        let known = self.chart().zip(self.known.home.get().map(RegionId::index));
+        known
+            .filter(|(chart, home)| *home < chart.regions.len())
+            .ok_or_else(|| quorate_call::failed_harmlessly(self.unavailable(false)))
+    }
+
     fn partition_of(&self, group: Option<GroupId>) -> Option<Partition> {
         self.chart().zip(group).map(|(chart, group)| group.shard(chart.shards).partition(chart.partitions))
     }

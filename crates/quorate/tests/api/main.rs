@@ -11,6 +11,7 @@ mod hostile;
 mod ids;
 mod long_reads;
 mod over_http;
+mod plain_reads;
 mod provisional;
 mod proxies;
 mod repeats;

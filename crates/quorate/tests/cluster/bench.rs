@@ -126,3 +126,19 @@ async fn a_watcher_of_many_groups_hears_of_every_write() {
     let report = passing(&rig, "watch --dir . --groups 250 --per-stream 100 --writes 10 --seconds 1").await;
     assert_eq!(report["figures"]["writes_heard"], 10.0);
 }
+
+#[tokio::test]
+async fn processes_that_follow_the_map_share_the_users_by_their_shards() {
+    let rig = Rig::start_with(|options| options.gateways = true).await;
+    let mail = format!("{SMALL_MAIL} --dir . --seed 7");
+    passing(&rig, &format!("{mail} --stage preload")).await;
+    // Two that played the same user would each take the other's writes for duplicates.
+    let half = async |slice: u32| {
+        let report =
+            passing(&rig, &format!("{mail} --stage first-run --follow-map --slice {slice}/2 --part {slice}"))
+                .await;
+        assert!(report["audited"].as_u64() > Some(0));
+    };
+    tokio::join!(half(0), half(1));
+    assert_eq!(passing(&rig, "merge 0 1").await["figures"]["load_that_these_parts_cover_percent"], 100.0);
+}

@@ -83,3 +83,30 @@ impl Worker {
         (is_whole && !reply.is_unfinished && reply.slot == slot && reply.answers(read)).then_some(reply)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use quorate_entity::pb::key::{PathElement, path_element::IdType};
+    use quorate_entity::{MemoryRows, Scope, pb};
+    use quorate_protocol::Digest;
+
+    use super::*;
+
+    #[test]
+    fn a_reply_holds_neither_for_a_repaired_state_after_the_same_slot_nor_for_a_read_that_has_changed() {
+        let [read, other] = [1, 2].map(|id| {
+            let path = vec![PathElement { kind: "K".into(), id_type: Some(IdType::Id(id)) }];
+            let keys = vec![pb::Key { partition_id: None, path }];
+            Read::lookups(Scope::new("p", "").unwrap(), keys, None).unwrap().remove(0).1
+        });
+        let state = Confirmed { slot: Slot(7), digest: Digest([1; 8]) };
+        let kept = WarmReply {
+            reply: quorate_entity::read(&MemoryRows::default(), state.slot, &read).unwrap(),
+            state,
+        };
+        assert!(kept.holds_for(&read, state));
+        assert!(!kept.holds_for(&read, Confirmed { digest: Digest([2; 8]), ..state }));
+        assert!(!kept.holds_for(&read, Confirmed { slot: Slot(8), ..state }));
+        assert!(!kept.holds_for(&other, state));
+    }
+}
