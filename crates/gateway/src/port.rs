@@ -114,13 +114,12 @@ impl Backend for Gateway {
     /// Its search for a node ends by the caller's limit, so it needs no timer.
     async fn read_plainly(
         &self,
-        call: Call<'static, NoTokens>,
+        call: &Call<'static, NoTokens>,
         group: GroupId,
         _: TimeLimit,
     ) -> Result<Message, Status> {
-        let Call { method, caller, request, deadline, .. } = call;
-        let watch = Stopwatch::start(method.into());
-        let answer = self.calls.read_plainly(&self.cluster, (method, group), caller, request, deadline).await;
+        let watch = Stopwatch::start(call.method.into());
+        let answer = self.calls.read_plainly(&self.cluster, call, group).await;
         watch.stop_and_tell(answer, |took| self.pace.note_call(took))
     }
 

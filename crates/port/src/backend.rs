@@ -100,11 +100,11 @@ pub trait Backend: Sized + 'static {
     /// the future should be small.
     fn read_plainly(
         &self,
-        call: Call<'static, PassOf<Self>>,
+        call: &Call<'static, PassOf<Self>>,
         _: GroupId,
         limit: TimeLimit,
     ) -> impl Future<Output = Result<Message, Status>> {
-        Box::pin(limit.bound(self, self.call(call)))
+        Box::pin(limit.bound(self, self.call(call.clone())))
     }
 
     /// Answers an encoded `WatchRequest`.

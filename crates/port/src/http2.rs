@@ -305,17 +305,21 @@ fn poll_send(
     Pin::new(socket).poll_flush(cx)
 }
 
-async fn read_plainly<B: Backend>(
-    dispatcher: &Dispatcher<B>,
-    wire: &RefCell<Wire>,
+#[allow(clippy::manual_async_fn, reason = "an `async fn` would keep a second copy of the read")]
+fn read_plainly<'a, B: Backend>(
+    dispatcher: &'a Dispatcher<B>,
+    wire: &'a RefCell<Wire>,
     id: StreamId,
-    read: PlainRead<PassOf<B>>,
-) {
-    if B::FOLLOWS_ANSWERS {
-        wire.borrow_mut().mark_dispensable(id);
+    mut read: PlainRead<PassOf<B>>,
+) -> impl Future<Output = ()> + 'a {
+    async move {
+        let answer = dispatcher.read_plainly(&mut read).await.inspect_err(|_| dispatcher.connection.failed());
+        let wire = &mut *wire.borrow_mut();
+        if B::FOLLOWS_ANSWERS {
+            wire.mark_dispensable(id);
+        }
+        grpc::respond(wire, id, answer);
     }
-    let answer = dispatcher.read_plainly(read).await.inspect_err(|_| dispatcher.connection.failed());
-    grpc::respond(&mut wire.borrow_mut(), id, answer);
 }
 
 async fn call(

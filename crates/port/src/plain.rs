@@ -30,8 +30,8 @@ pub struct PlainRead<P> {
     call: Call<'static, P>,
     group: GroupId,
     limit: TimeLimit,
-    charge: Charge,
-    observed: Observed,
+    /// Its answer takes these.
+    accounts: Option<(Charge, Observed)>,
 }
 
 impl<B: Backend> Dispatcher<B> {
@@ -67,23 +67,24 @@ impl<B: Backend> Dispatcher<B> {
         observed.trace().note_request(&request);
         let (priority, deadline) = (self.priority(), deadline_after(grpc::timeout(head)));
         let call = Call { method, caller, request, pass, priority, deadline, delivery: None };
-        Some(PlainRead { call, group, limit, charge, observed })
+        Some(PlainRead { call, group, limit, accounts: Some((charge, observed)) })
     }
 
-    /// Answers it, with a message that is ready to be sent.
-    pub(crate) async fn read_plainly(&self, read: PlainRead<PassOf<B>>) -> Result<Bytes, Status> {
-        let PlainRead { mut call, group, limit, charge, observed } = read;
-        let method = call.method;
+    /// Answers it, with a message that is ready to be sent. It is borrowed, since each future on the way would keep a copy.
+    pub(crate) async fn read_plainly(&self, read: &mut PlainRead<PassOf<B>>) -> Result<Bytes, Status> {
+        let (method, (charge, observed)) =
+            (read.call.method, read.accounts.take().expect("it is answered once"));
         let answering = pin!(async move {
             self.shed_if_asked().await;
-            let (library, request) = (call.caller.library, call.request.clone());
-            let lookup = sequels::begin_lookup(&mut call);
-            let mut answer = self.backend.read_plainly(call, group, limit).await;
-            if let Some(lookup) = lookup {
-                answer = lookup.end(answer).await;
-            }
+            let lookup = sequels::begin_lookup(&mut read.call);
+            let answer = self.backend.read_plainly(&read.call, read.group, read.limit).await;
+            let answer = match lookup {
+                Some(lookup) => lookup.end(answer).await,
+                None => answer,
+            };
             self.note_outcome(answer.as_ref().map_or_else(Status::code, |_| Code::Ok));
-            deliver(method, answer.map_err(|why| relay::of_a_read(library, &request, why))?, charge)
+            let Call { caller, request, .. } = &read.call;
+            deliver(method, answer.map_err(|why| relay::of_a_read(caller.library, request, why))?, charge)
         });
         observed.answer(answering, |why| method.failure(why)).await
     }

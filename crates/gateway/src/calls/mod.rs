@@ -201,18 +201,26 @@ impl Calls {
     }
 
     /// Answers a [plain read](quorate_call::plain) of this group, which its node checks. It may be dropped at any time.
-    pub async fn read_plainly(
+    pub async fn read_plainly<P>(
         &self,
         nodes: &impl Nodes,
-        (method, group): (Method, quorate_protocol::GroupId),
-        caller: Caller,
-        request: Bytes,
-        deadline: Instant,
+        read: &quorate_port::Call<'static, P>,
+        group: quorate_protocol::GroupId,
     ) -> Result<Message, Status> {
-        let (order, end) = (Order::plain(method, caller.library, request), caller.end_of_call(deadline));
+        let order = Order::plain(read.method, read.caller.library, read.request.clone());
+        let (deadline, end) = (read.deadline, read.caller.end_of_call(read.deadline));
         // Only transactions need the database's name.
         let (Calls { coordinator, highest, .. }, database) = (self, [""; 2]);
-        let call = Call { coordinator, highest, nodes, caller, delivery: None, database, deadline, end };
+        let call = Call {
+            coordinator,
+            highest,
+            nodes,
+            caller: read.caller.clone(),
+            delivery: None,
+            database,
+            deadline,
+            end,
+        };
         call.send(To::Group(Some(group)), &order, call.within(WRITE_LIFE)).await.1
     }
 
