@@ -153,7 +153,7 @@ mod tests {
     fn whatever_is_taken_for_plain_is_invalid_or_just_that_to_the_whole_check() {
         let (mut random, mut valid) = (StdRng::seed_from_u64(86), 0);
         let all = Vec::from_iter(plain_ones().into_iter().chain(others()));
-        for _ in 0..100_000 {
+        for _ in 0..200_000 {
             let (method, mut request) = all[random.random_range(..all.len())].clone();
             if random.random_bool(0.3) {
                 request.extend(&all[random.random_range(..all.len())].1);
