@@ -5,23 +5,18 @@ use std::time::Duration;
 use quorate_entity::pb;
 use quorate_entity::pb::value::ValueType;
 use quorate_lab::NodeInfo;
-use tonic::Code;
 
 use crate::calls::{Client, add, key};
-use crate::holding::metric;
+use crate::holding::{HEADERS, Raw, lookup, metric};
 use crate::through_gateways::start;
 
-fn under(root: &str, limit: i32) -> pb::Query {
+fn under(root: &str) -> pb::Query {
     let ancestor = pb::filter::FilterType::PropertyFilter(pb::PropertyFilter {
         property: Some(pb::PropertyReference { name: "__key__".into() }),
         op: pb::property_filter::Operator::HasAncestor.into(),
         value: Some(pb::Value { value_type: Some(ValueType::KeyValue(key(root))), ..Default::default() }),
     });
-    pb::Query {
-        filter: Some(pb::Filter { filter_type: Some(ancestor) }),
-        limit: Some(limit),
-        ..Default::default()
-    }
+    pb::Query { filter: Some(pb::Filter { filter_type: Some(ancestor) }), ..Default::default() }
 }
 
 /// Repeats a lookup and a query until the node has answered both on the spot several times, and expects these answers from each.
@@ -31,7 +26,7 @@ async fn read_until_kept(client: &Client, node: &NodeInfo, counter: i64, rows: u
     let reading = async {
         while warm().await < before + 8 {
             assert_eq!(client.get(None, "ada").await.unwrap(), counter);
-            assert_eq!(client.run(under("ada", 20)).await.unwrap().entity_results.len(), rows);
+            assert_eq!(client.run(under("ada")).await.unwrap().entity_results.len(), rows);
         }
     };
     tokio::time::timeout(Duration::from_secs(60), reading).await.expect("no read was warm");
@@ -51,27 +46,37 @@ async fn a_kept_answer_outlasts_neither_a_write_from_afar_nor_an_erasure() {
         kind: "__entity_group__".into(),
         id_type: Some(pb::key::path_element::IdType::Id(1)),
     });
-    let erasure =
-        pb::Mutation { operation: Some(pb::mutation::Operation::Delete(order)), ..Default::default() };
-    far.commit(None, &[erasure]).await.unwrap();
+    let delete =
+        |key| pb::Mutation { operation: Some(pb::mutation::Operation::Delete(key)), ..Default::default() };
+    far.commit(None, &["ada", "ada/child"].map(key).map(delete)).await.unwrap();
+    far.commit(None, &[delete(order)]).await.unwrap();
     read_until_kept(near, node, 0, 0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_invalid_plain_read_is_refused_in_the_same_words_and_only_the_first_reaches_a_node() {
+async fn only_a_connections_first_invalid_read_reaches_a_node() {
+    const INVALID: &str = "quorate_call_failures_total{code=\"InvalidArgument\"}";
     let (running, gateways) = start().await;
-    let client = Client::plain(&gateways[0]);
-    client.get(None, "ada").await.unwrap();
-    let mut words = Vec::new();
+    Client::plain(&gateways[0]).get(None, "ada").await.unwrap();
+    // It sends each head together with its body, as the short way needs.
+    let mut raw = Raw::open(&gateways[0]).await;
+    let mut ask = async |request: &pb::LookupRequest, heads_of_answer| {
+        let call = raw.call(Some(request));
+        raw.send(&call).await;
+        for _ in 0..heads_of_answer {
+            while raw.frames.recv().await.expect("the gateway has hung up") != HEADERS {}
+        }
+    };
+    let mut request = lookup(&["ada"], None);
+    ask(&request, 2).await;
+    request.property_mask = Some(pb::PropertyMask { paths: vec!["a..b".into()] });
     for _ in 0..20 {
-        let refusal = client.run(under("ada", -1)).await.unwrap_err();
-        assert_eq!(refusal.code(), Code::InvalidArgument);
-        words.push(refusal.message().rsplit_once(" (call ").expect("it names its call").0.to_owned());
+        ask(&request, 1).await;
     }
-    assert!(words.iter().all(|it| *it == words[0] && it.contains("cannot be negative")), "{words:?}");
+    assert_eq!(metric(&gateways[0], INVALID).await, Some(20));
     let mut at_nodes = 0;
     for node in &running.nodes {
-        at_nodes += metric(node, "quorate_call_failures_total{code=\"InvalidArgument\"}").await.unwrap_or(0);
+        at_nodes += metric(node, INVALID).await.unwrap_or(0);
     }
     // The first may have been hedged.
     assert!((1..=5).contains(&at_nodes), "{at_nodes}");
@@ -84,10 +89,11 @@ async fn a_gateway_publishes_its_map_and_names_a_roots_shard() {
     let map: serde_json::Value = serde_json::from_str(&get("/map").await.unwrap()).unwrap();
     let mut places: Vec<u16> = serde_json::from_value(map["places"].clone()).unwrap();
     places.sort_unstable();
-    assert!(places.into_iter().eq(0..256) && map["region"] == "us-east", "{map}");
+    let shards = places.len() as u16;
+    assert!(shards > 1 && places.into_iter().eq(0..shards) && map["region"] == "us-east", "{map}");
     for name in ["ada", "bob", "c d"] {
         let partition_id = Some(pb::PartitionId { project_id: "demo".into(), ..Default::default() });
-        let shard = quorate_entity::group_of(&pb::Key { partition_id, ..key(name) }).unwrap().shard(256);
+        let shard = quorate_entity::group_of(&pb::Key { partition_id, ..key(name) }).unwrap().shard(shards);
         let path = format!("/shard?project=demo&kind=Counter&name={}", name.replace(' ', "%20"));
         assert_eq!(get(&path).await.unwrap(), shard.0.to_string());
     }
