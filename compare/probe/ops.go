@@ -5,13 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 
 	"compare/backend"
 	"compare/wan"
 )
 
-const users, absentUsers = 500, 20_000
+const users, absentUsers, seedsAtOnce = 500, 20_000, 25
 
 func (p *Probe) newGroup(home int) *group {
 	g := newGroup(fmt.Sprintf("%d-%s-%d", home, p.runID, len(p.groups)), home)
@@ -59,23 +61,25 @@ func (p *Probe) onIdleUsers(op func(*group) operation) starter {
 // seedUsers makes the users and writes once to each from its home, so that no
 // measured operation is the first in its group.
 func (p *Probe) seedUsers(ctx context.Context) error {
-	rate := min(p.Rate, 500)
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	var writers sync.WaitGroup
+	slots := make(chan struct{}, seedsAtOnce)
 	for i := range users {
-		p.idle[i%wan.N] = append(p.idle[i%wan.N], p.newGroup(i%wan.N))
+		g := p.newGroup(i % wan.N)
+		p.idle[g.home] = append(p.idle[g.home], g)
+		slots <- struct{}{}
+		writers.Go(func() {
+			defer func() { <-slots }()
+			write := p.readModifyWrite(g)
+			p.retry(ctx, func(ctx context.Context) error { return write(ctx, &sample{region: g.home}) })
+		})
 	}
-	for range 5 { // arrivals are random, so one pass can fall short
-		var fresh int
-		for _, g := range p.groups[:users] {
-			if g.known() == 0 {
-				fresh++
-			}
-		}
-		if fresh == 0 {
-			return nil
-		}
-		p.load(ctx, rate, time.Duration((float64(fresh)/rate+0.3)*1e9), p.onIdleUsers(p.readModifyWrite))
+	writers.Wait()
+	if slices.ContainsFunc(p.groups, func(g *group) bool { return g.known() == 0 }) {
+		return fmt.Errorf("could not write to every user; failed tries: %v", p.checks.FailedTries)
 	}
-	return errors.New("could not write to every user")
+	return nil
 }
 
 // away sends each of a user's operations from any region but the user's own.
