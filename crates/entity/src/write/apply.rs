@@ -250,6 +250,10 @@ impl<R: Rows> Group<'_, R> {
         let pages = deletions::pages_after_erasure(&self.rows, &self.head, &mut self.budget)?;
         pages.values().for_each(|page| self.digest(page.as_deref()));
         self.rows.changes.extend(pages);
+        self.forget_recent_changes()
+    }
+
+    fn forget_recent_changes(&mut self) -> Step<(), R> {
         let last_change = self.head.recent.last_slot();
         self.head.recent.forget_all(&mut self.rows.changes, last_change);
         Ok(self.window.follow(&self.head.recent, self.slot, &[])?)
@@ -266,7 +270,7 @@ impl<R: Rows> Group<'_, R> {
         }
         let deleted = draft.revisions.iter().filter(|(_, revision)| revision.after.is_none());
         if deleted.clone().next().is_some() {
-            let deleted = deleted.map(|(row, _)| *row);
+            let deleted = deleted.map(|(row, _)| &row[..]);
             let pages = deletions::pages_after(
                 &self.rows,
                 &self.head,
@@ -281,7 +285,7 @@ impl<R: Rows> Group<'_, R> {
         self.digest_and_add(draft.version.wrapping_sub(self.head.version));
         self.head.raise(draft.version);
         if !draft.revisions.is_empty() {
-            let rows: SmallVec<[&[u8]; 8]> = draft.revisions.keys().copied().collect();
+            let rows: SmallVec<[&[u8]; 8]> = draft.revisions.keys().map(|row| &row[..]).collect();
             self.head.recent.record(&mut self.rows.changes, self.slot, now, &rows);
             self.window.follow(&self.head.recent, self.slot, &rows)?;
             self.head.written = self.slot;
@@ -290,6 +294,7 @@ impl<R: Rows> Group<'_, R> {
             self.erase()?;
         }
         for (row, revision) in draft.revisions {
+            let row = &row[..];
             if let (Some(None), Some(entity)) = (&revision.before, &revision.after) {
                 index::enlist_kind(
                     self.rows.base,

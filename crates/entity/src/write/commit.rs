@@ -157,6 +157,13 @@ impl Commit {
         Commit::step(holder, 4, Phase::Inquire(holder.txn)).in_format(Format::Six)
     }
 
+    /// Has a group forget the deletions and the outcomes that have had their time. It changes no entity and no version, and may be repeated.
+    pub fn tidy(id: TxnId, begun: u64, now: u64) -> Commit {
+        Commit::new(id, begun, now, ReadSet::default(), Vec::new())
+            .in_phase(Phase::Tidy)
+            .in_format(Format::Six)
+    }
+
     /// Gives a receiver the mutations of that sender's letters at these positions, at a version above theirs.
     pub(crate) fn deliver(
         sender: GroupId,
@@ -260,9 +267,18 @@ impl Commit {
 
 fn footprint(changes: &[Change]) -> Footprint {
     let mut touched = Vec::with_capacity(2 * changes.len());
+    let mut touch = |row: &[u8]| {
+        let kind = layout::split_entity_row(row).map_or(&[][..], |(kind, _)| kind);
+        touched.extend([layout::footprint(row), layout::footprint(kind)]);
+    };
     for change in changes {
-        let kind = layout::split_entity_row(&change.row).map_or(&[][..], |(kind, _)| kind);
-        touched.extend([layout::footprint(&change.row), layout::footprint(kind)]);
+        touch(&change.row);
+        // Otherwise a current read of the root would not wait for this slot.
+        if change.takes_numbers()
+            && let Ok((root, _)) = super::numbers::root_of(&change.entity)
+        {
+            touch(&root);
+        }
     }
     Footprint::of(touched)
 }
@@ -305,7 +321,7 @@ pub fn shared_version(txn: &Txn) -> Option<u64> {
         Phase::Decide(results) => Some(results.version),
         Phase::Resolve { version, .. } => version,
         Phase::Finish(finish) => Some(finish.version),
-        Phase::Lock { .. } | Phase::Clear { .. } | Phase::Inquire(_) => None,
+        Phase::Lock { .. } | Phase::Clear { .. } | Phase::Inquire(_) | Phase::Tidy => None,
     }
 }
 
@@ -338,7 +354,7 @@ pub fn dealing(txn: &Txn) -> Option<Dealing> {
         Phase::Deliver { sender, .. } => Dealing::With(vec![sender]),
         Phase::Remove(letters) => Dealing::With(letters.into_iter().map(|(receiver, _)| receiver).collect()),
         Phase::Finish(finish) => Dealing::Finishes(finish.others.into_iter().map(|it| it.0).collect()),
-        Phase::Clear { .. } | Phase::Inquire(_) => return None,
+        Phase::Clear { .. } | Phase::Inquire(_) | Phase::Tidy => return None,
     })
 }
 
@@ -358,8 +374,9 @@ impl<'a> Body<'a> {
         body.proposal.iter_mut().for_each(|it| it.offset = offset);
         let has_phase = format != Format::Four && !rest.is_empty();
         let phase: Option<Box<Phase>> = has_phase.then(|| postcard::from_bytes(rest)).transpose().ok()?;
-        let needs_six = matches!(phase.as_deref(), Some(Phase::Finish(_) | Phase::Inquire(_)));
-        (format >= Format::Six || !needs_six).then_some((body, phase))
+        let needs_six = matches!(phase.as_deref(), Some(Phase::Finish(_) | Phase::Inquire(_) | Phase::Tidy));
+        (format >= Format::Six || !(needs_six || body.changes().iter().any(Change::takes_numbers)))
+            .then_some((body, phase))
     }
 
     fn changes(&self) -> &[Change<'a>] {
