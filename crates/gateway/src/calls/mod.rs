@@ -200,6 +200,30 @@ impl Calls {
         Ok(if begun.is_some() { relay::splice(reply.bytes(), begun.as_ref()) } else { reply })
     }
 
+    /// Answers a [plain read](quorate_call::plain) of this group, which its node checks. It may be dropped at any time.
+    pub async fn read_plainly<P>(
+        &self,
+        nodes: &impl Nodes,
+        read: &quorate_port::Call<'static, P>,
+        group: quorate_protocol::GroupId,
+    ) -> Result<Message, Status> {
+        let order = Order::plain(read.method, read.caller.library, read.request.clone());
+        let (deadline, end) = (read.deadline, read.caller.end_of_call(read.deadline));
+        // Only transactions need the database's name.
+        let (Calls { coordinator, highest, .. }, database) = (self, [""; 2]);
+        let call = Call {
+            coordinator,
+            highest,
+            nodes,
+            caller: read.caller.clone(),
+            delivery: None,
+            database,
+            deadline,
+            end,
+        };
+        call.send(To::Group(Some(group)), &order, call.within(WRITE_LIFE)).await.1
+    }
+
     async fn draw_terms(&self, nodes: &impl Nodes, read_only: bool, end: Instant) -> Result<Terms, Status> {
         let begun = nodes.running_time(end.min(Instant::now() + WRITE_LIFE)).await?;
         Ok(self.terms_at(begun, read_only))

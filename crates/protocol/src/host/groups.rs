@@ -234,6 +234,14 @@ impl Host {
             .or_else(|| Some(cache.get_mut(id, false)?.confirmation()))
     }
 
+    /// The state of a group that is in memory, unless it has applied a slot that is not confirmed yet.
+    pub fn settled(&mut self, id: GroupId) -> Option<crate::Confirmed> {
+        match self.groups.busy.get(&id) {
+            Some(busy) => busy.group.settled(),
+            None => self.groups.cache.get_mut(id, false)?.settled(),
+        }
+    }
+
     /// Whether too few of the group's replicas can be heard to confirm anything.
     pub fn is_alone(&mut self, id: GroupId) -> bool {
         let replica = self.replicas.get_mut(id.shard(self.env.settings.shards));
@@ -466,6 +474,7 @@ impl Host {
         for _ in 0..TAKEN_BACK_PER_POLL.min(self.env.ousted.len()) {
             let env = &mut self.env;
             let has_time = env.backlog.is_level && env.links.vigour == Vigour::HasRoom && env.is_well();
+            let has_time = has_time && env.changes_left > 0;
             let Some((id, lost)) = env.ousted.pop_front_if(|_| has_time) else { return };
             match self.replicas.get(id.shard(env.settings.shards)).filter(|replica| replica.is_good()) {
                 Some(replica) if replica.is_leased(env) => self.enter(id, Input::TakeBack(lost)),
