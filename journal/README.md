@@ -176,6 +176,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 ## CPU and overload
 
 - [A backlog gets what is left](speed/a-backlog-gets-what-is-left.md). Why overload made work dearer, and why that outlasted it.
+- [A comparison that skips nothing](speed/a-comparison-that-skips-nothing.md). The search for a store's most takes every step, and MongoDB's sets must be steady before a step begins.
 - [A fifth of the peak](speed/a-fifth-of-the-peak.md). With the peak's rate on each link, packets halved but whole machines saved little. Faults failed fewer operations, and starved machines more.
 - [A read in four steps](speed/a-read-in-four-steps.md)
 - [A share beside a nearly idle project](speed/a-share-beside-an-idle-project.md). Not fixed. One variant was fast and harmed the neighbour, and another spared it and was slow. The last is a patch, and was never run.
@@ -200,6 +201,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [One thread until it is busy, and a beat while CPU is short](speed/one-thread-until-it-is-busy.md). Waking fewer threads.
 - [Overload at `a621a51b`](speed/overload-at-a621a51b.md). An independent test compared the new admission, credit and fences with `b299f29f` on a quiet machine. Links, packets and waits have gained. Saturation, CPU and a flood's neighbours have lost.
 - [Overload](speed/overload.md). The first design of admission, partly replaced.
+- [Packets at 400 machines](speed/packets-at-400-machines.md). A published map lets an application keep each user to one gateway, which wins. A hop within the region cost more CPU than it could save.
 - [Partitions that fold](speed/partitions-that-fold.md). A node uses only as many workers as its load needs, and their partitions share packets.
 - [Patching a listing](speed/patching-a-listing.md). After a write, a cached query runs again over only its old results and the changed rows.
 - [Refusals keep their type, and a worker reports once](speed/refusals-keep-their-type.md). A failure's cause travels inside its status, and one function makes the report of a worker's load.
@@ -217,6 +219,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [The slowest of sixty](speed/the-slowest-of-sixty.md). One bad machine set the rate of the whole cluster.
 - [The tail of reads](speed/the-tail-of-reads.md). What the slowest 1% of `mail`'s reads wait for, and why most of that stays.
 - [The write path near its limit](speed/the-write-path-near-its-limit.md). What is left of a write's CPU, and why no redesign of it would give much.
+- [Twice the reads](speed/twice-the-reads.md). A plain read takes a short way through the port, and its node keeps its answer while the group's digest stays the same.
 - [Warm memory](speed/warm-memory.md). Caches that follow the machine, what that put at risk, and two changes to the allocator whose gain we could not show.
 - [What a gateway costs](speed/what-a-gateway-costs.md). From 170 µs a call to 36, against a target of 30.
 - [Two packets for each answer, a thread for each cold read, and what is left](speed/what-is-left-of-the-cpu.md). Fewer packets, cheaper cold reads, and why there is no vote log.
