@@ -141,7 +141,7 @@ test-check: build checker
 
 # The check must name the promise that a planted bug breaks.
 CATCH = QUORATE_SABOTAGE=$(1) target/release/quorate-check --binary target/sabotage/quorate --dir target/sabotage \
-	--length 2m --storm 10s --rate 400 --calm 0 --backup=false $(3) \
+	--length 2m --storm 10s --rate 400 --calm 0 --backup=false --feeds "" $(3) \
 	> target/sabotage/$(1).log; cat target/sabotage/$(1).log; grep -qE 'cases break "($(2))' target/sabotage/$(1).log
 AT_GATEWAYS := --hostile call-orders,forged-ids --faults gateway-kill,gateway-pause,gateway-wipe
 AT_LINKS := --hostile "" --faults slow,dark,cut

@@ -27,7 +27,7 @@ type options struct {
 	keepGoing               bool
 	secure, direct, backup  bool
 	repeatable              bool
-	dir, backupTo           string
+	dir, backupTo, feeds    string
 
 	binary, readers, faults string
 	nodesPerRegion, port    int
@@ -63,6 +63,7 @@ func parseFlags() options {
 	flag.BoolVar(&o.repeatable, "repeatable-commits", false, "the nodes have allow_repeatable_commits: start the demo so, or say so of an outside cluster")
 	flag.BoolVar(&o.backup, "backup", true, "back the demo up throughout, and judge two clusters that are restored from that")
 	flag.StringVar(&o.backupTo, "backup-to", "", "the backup's `URL`, where there must be none yet. The nodes inherit the AWS_ variables for it (default: a folder of the run)")
+	flag.StringVar(&o.feeds, "feeds", "check,check-hostile", "follow the feeds of these projects of the demo throughout, and compare each copy with an export")
 	flag.BoolVar(&o.provisional, "provisional-reads", false, "the gateways read provisionally: start the demo so, or say so of those that --gateways names")
 	flag.BoolVar(&o.banks, "banks", true, "add transactions over several groups, as 15% more actions")
 	flag.BoolVar(&o.onlyBanks, "only-banks", false, "leave out the actions on single groups")

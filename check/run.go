@@ -150,9 +150,20 @@ func (r run) examineDemo(ctx context.Context) error {
 			return err
 		}
 	}
+	var followers []*demo.Follower
+	for _, project := range strings.FieldsFunc(r.feeds, func(c rune) bool { return c == ',' }) {
+		follower := storms.Follow(project)
+		defer follower.Stop()
+		followers = append(followers, follower)
+	}
 	e, err := r.examine(ctx, clients, storms, storms.Groups)
 	if err == nil {
 		err = errors.Join(storms.Verify(), storms.Effects.Check())
+	}
+	for _, follower := range followers {
+		if err == nil {
+			err = follower.Judge()
+		}
 	}
 	if err == nil && r.backup {
 		err = r.examineBackup(e, cluster, storms)

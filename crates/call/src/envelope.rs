@@ -96,6 +96,8 @@ impl Weighed for Part {
             | (Part::Request(AllocateIds | ReserveIds), 1)
             | (Part::Mutation, 7) => Part::Data(Data::Key),
             (Part::Request(Lookup), 5) | (Part::Request(RunQuery), 10) | (Part::Mutation, 9) => Part::Mask,
+            // A feed's kinds are such a list of names too.
+            (Part::Request(ScanGroups), 15) => Part::Mask,
             (Part::Request(RunQuery), 3) | (Part::Aggregation, 1) => Part::Query,
             (Part::Request(RunAggregationQuery), 3) => Part::Aggregation,
             (Part::Request(RunQuery | RunAggregationQuery), 7) => Part::Gql,

@@ -22,7 +22,7 @@ use super::options::named_transaction;
 use super::order::Naming;
 use super::request::{Method, Request};
 use super::results::Results;
-use super::scan::Scan;
+use super::scan::{Feed, Scan};
 use super::writes::{Writes, check_mode, check_reply_size, groups_beyond};
 use super::{errors, ids};
 use crate::token::{Access, Grant, unguessable};
@@ -61,6 +61,8 @@ pub enum Action {
     Index(Box<super::indexes::IndexCall>),
     /// Lists groups.
     Scan(Box<Scan>),
+    /// Lists changes.
+    Feed(Box<Feed>),
     /// Begins a transaction.
     Begin(pb::TransactionOptions),
     /// Commits mutations, and ends the transaction if the request names one.
@@ -170,7 +172,10 @@ fn prepare_encoded(
         }
         Request::RunQuery(request) => query(scope, request, &bulk, habits)?,
         Request::RunAggregationQuery(request) => aggregation(scope, request, others)?,
-        Request::ScanGroups(request) => Action::Scan(Box::new(Scan::new(scope, request).map_err(invalid)?)),
+        Request::ScanGroups(request) => match &request.feed {
+            Some(feed) => Action::Feed(Box::new(Feed::new(&request, feed).map_err(invalid)?)),
+            None => Action::Scan(Box::new(Scan::new(scope, request).map_err(invalid)?)),
+        },
         Request::BeginTransaction(request) => Action::Begin(request.transaction_options.unwrap_or_default()),
         Request::Commit(request) => Action::Commit(commit(scope, handle, naming, &request, &bulk)?),
         Request::Index(call) => Action::Index(call),
@@ -200,6 +205,7 @@ impl Action {
             Action::Read(reads, _) => reads.iter().map(|(_, read)| read.size()).sum(),
             Action::Global(query, _) => query.size(),
             Action::Scan(scan) => scan.read.size(),
+            Action::Feed(feed) => feed.selection.size() + feed.position.len(),
             Action::Commit(writes) => writes.mutations.iter().map(Mutation::size).sum(),
             Action::AllocateIds(keys) | Action::ReserveIds(keys) => {
                 keys.iter().map(|key| 400 + 64 * key.path.len() + key.encoded_len()).sum()

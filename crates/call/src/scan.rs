@@ -1,7 +1,9 @@
-//! A request to list groups.
+//! A request to list groups, or their changes.
 
 use std::ops::RangeInclusive;
 
+use bytes::Bytes;
+use quorate_entity::feed::{FeedRequest, Selection};
 use quorate_entity::scan::ScanGroupsRequest;
 use quorate_entity::{Invalid, Read, Scope};
 use quorate_protocol::GroupId;
@@ -32,5 +34,20 @@ impl Scan {
             None => (None, Read::scan(scope, request)?.within(GROUP_BYTES)),
         };
         Ok(Scan { read, range, groups, time, lists_messages, receiver })
+    }
+}
+
+/// A checked request for the next page of a feed.
+pub struct Feed {
+    pub selection: Selection,
+    pub range: RangeInclusive<GroupId>,
+    pub position: Bytes,
+}
+
+impl Feed {
+    pub fn new(scan: &ScanGroupsRequest, feed: &FeedRequest) -> Result<Feed, Invalid> {
+        let range =
+            scan.range()?.ok_or_else(|| Invalid::Argument("a feed's end must be after its start".into()))?;
+        Ok(Feed { selection: Selection::new(scan, &feed.kinds)?, range, position: feed.position.clone() })
     }
 }

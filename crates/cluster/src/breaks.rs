@@ -27,6 +27,16 @@ impl Breaks {
         self.salvages.get(&shard).is_none_or(|&(name, _)| name != Some(salvage.name))
     }
 
+    /// Whether a salvage in this shard may have taken back what a client has seen up to the version `known`.
+    pub fn has_salvage_after(&self, shard: Shard, known: u64) -> bool {
+        self.salvages.get(&shard).is_some_and(|&(_, time)| known < time)
+    }
+
+    /// The groups in which a choice may have done that.
+    pub fn choices_after(&self, known: u64) -> impl Iterator<Item = GroupId> {
+        self.choices.iter().filter(move |&(_, &time)| known < time).map(|(&group, _)| group)
+    }
+
     /// Whether a client that has seen a group at the version `known` may have seen writes that its `present` version lacks.
     /// `salvage` is the last that the shard's replica knows of. It knows that before it serves, and the map only later.
     pub fn doubt(
@@ -36,8 +46,8 @@ impl Breaks {
         known: u64,
         present: u64,
     ) -> bool {
-        let precedes_salvage = salvage.is_some_and(|it| self.lack(shard, it))
-            || self.salvages.get(&shard).is_some_and(|&(_, time)| known < time);
+        let precedes_salvage =
+            salvage.is_some_and(|it| self.lack(shard, it)) || self.has_salvage_after(shard, known);
         // A salvage leaves a prefix of the log, but two copies can differ at the same version.
         (precedes_salvage && known != present) || self.choices.get(&group).is_some_and(|&time| known < time)
     }

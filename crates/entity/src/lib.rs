@@ -49,6 +49,7 @@ mod cached_listing;
 mod check;
 mod codec;
 mod error;
+pub mod feed;
 mod given_up;
 mod head;
 mod index;

@@ -10,6 +10,7 @@ use quorate_protocol::GroupId;
 use serde::{Deserialize, Serialize};
 
 use crate::error::require;
+use crate::feed::{FeedPage, FeedRequest};
 use crate::message::{Key, wire};
 use crate::ordered::Edge;
 use crate::queue::OUTBOX_KIND;
@@ -79,6 +80,10 @@ pub struct ScanGroupsRequest {
     #[prost(bytes = "bytes", optional, tag = "14")]
     #[serde(skip)]
     pub marks_of: Option<Bytes>,
+    /// The reply has only the next page of the range's changes.
+    #[prost(message, optional, tag = "15")]
+    #[serde(skip)]
+    pub feed: Option<FeedRequest>,
 }
 
 /// The first groups of the range, in the order of their positions. There may be none, although more follow.
@@ -108,6 +113,14 @@ pub struct ScanGroupsResponse {
     /// A group's `version` plus this is the `read_time` that shows its state.
     #[prost(uint64, tag = "9")]
     pub version_to_time: u64,
+    /// The answer to `feed`.
+    #[prost(message, optional, tag = "10")]
+    pub feed: Option<FeedPage>,
+}
+
+impl ScanGroupsResponse {
+    /// The number of `feed`.
+    pub const FEED_FIELD: u32 = 10;
 }
 
 /// How far a group has taken the messages of each group that has ever sent it one.
@@ -165,7 +178,7 @@ impl ScanGroupsRequest {
         Ok(())
     }
 
-    fn covers(&self, root: &Key) -> bool {
+    pub(crate) fn covers(&self, root: &Key) -> bool {
         let partition = root.partition.unwrap_or_default();
         partition.project == self.project_id.as_bytes()
             && (self.is_of_outboxes()

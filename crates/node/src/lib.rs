@@ -48,5 +48,5 @@ pub use membership::{
 };
 pub use node::Node;
 pub use peer_rpc::Service;
-pub use router::{Bookmark, Cut, Gathered, PageSize, RECENT_MICROS, Router, Watch, WatchError};
+pub use router::{Bookmark, Cut, FeedError, Gathered, PageSize, RECENT_MICROS, Router, Watch, WatchError};
 pub use start::{check_folder, control_runtime};

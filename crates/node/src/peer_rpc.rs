@@ -51,6 +51,8 @@ pub enum WorkerRequest {
     CloseAndCheckGuard(u64, quorate_entity::Heed, quorate_entity::global::Cutoff, u64),
     /// A survey at this time.
     SurveyAt { request: SurveyRequest, is_overflow: bool, time: u64 },
+    /// A page of a feed, with `is_overflow` as for a read. It is asked only from version 14.
+    Changes { request: Box<quorate_worker::ChangesRequest>, is_overflow: bool },
 }
 
 /// What one node's control plane asks another's.
@@ -126,6 +128,7 @@ impl WorkerRequest {
             WorkerRequest::Survey { request, .. } | WorkerRequest::SurveyAt { request, .. } => {
                 request.read.size()
             }
+            WorkerRequest::Changes { request, .. } => request.selection.size(),
             WorkerRequest::Transaction(bytes) => bytes.len(),
             WorkerRequest::Gather(request) => request.query.size(),
             WorkerRequest::CheckGuard(.., cutoff) | WorkerRequest::CloseAndCheckGuard(_, _, cutoff, _) => {

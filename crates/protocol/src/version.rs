@@ -44,6 +44,8 @@ pub enum Feature {
     Top,
     /// The map has offsets between versions and the time, and a node stores the dates that it has used.
     VersionOffsets,
+    /// Nodes ask each other for the changes of a shard.
+    Feed,
 }
 
 impl Feature {

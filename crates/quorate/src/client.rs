@@ -245,7 +245,7 @@ impl Client {
     }
 
     /// A node that has never answered is more likely a wrong address, and is not asked again.
-    fn may_pass(&self, error: &anyhow::Error) -> bool {
+    pub fn may_pass(&self, error: &anyhow::Error) -> bool {
         match error.downcast_ref::<quorate_port::RpcStatus>() {
             Some(status) => status.may_pass(),
             None => self.has_answered.load(Relaxed),

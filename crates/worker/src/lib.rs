@@ -63,7 +63,7 @@ pub use counter::{Counter, Verdict, file_identity};
 pub use driver::Driver;
 pub use evaluate::LARGE_REPLY;
 pub use failure::Failure;
-pub use gather::{Covered, GatherRequest, Gathering, Shards};
+pub use gather::{Changes, ChangesRequest, Covered, GatherRequest, Gathering, Shards};
 pub use intents::{Debt, Debts};
 pub use mailbox::PerWorker;
 pub use owners::Owners;

@@ -139,6 +139,18 @@ impl Worker {
         Ok(driver.look(|host, _| host.unsettled(range, most)))
     }
 
+    /// Ends when this disk has every acknowledged write to a group of this worker's.
+    pub(crate) async fn make_group_current(&self, group: GroupId) -> Result<(), AttemptError> {
+        let (current, all) = (Freshness::Survey, Footprint::Everything);
+        let reading = self
+            .driver(self.options().partition_of(group))
+            .ask(None, |host, now, ticket| host.read(now, ticket, group, current, all, ReadStamp::NONE));
+        match reading.await {
+            Answer::Readable => Ok(()),
+            refusal => Err(self.explain(group, refusal)),
+        }
+    }
+
     /// A view of a group of this worker's that other replicas have confirmed. It is also current if the group is
     /// `is_unsettled`. Otherwise it is only as new as this disk, and counts as no use of the group.
     pub async fn confirmed_view(
@@ -156,10 +168,8 @@ impl Worker {
             refusal => Err(self.explain(group, refusal)),
         };
         if is_unsettled {
-            let (current, all) = (Freshness::Survey, Footprint::Everything);
-            let reading = driver
-                .ask(None, |host, now, ticket| host.read(now, ticket, group, current, all, ReadStamp::NONE));
-            readable(reading.await)?;
+            self.make_group_current(group).await?;
+            readable(Answer::Readable)?;
         }
         let view = match self.shared.store.view(group, Reach::Memory) {
             Err(Error::WouldBlock) => {
@@ -259,7 +269,7 @@ fn examine(
 
 /// The roundest id that is after `previous` and not after `group`. Clients are told where a survey has stopped, and a whole
 /// id would let them check their guesses of another project's keys.
-fn boundary(previous: GroupId, group: GroupId) -> GroupId {
+pub(crate) fn boundary(previous: GroupId, group: GroupId) -> GroupId {
     let [previous, group] = [previous, group].map(|id| u128::from_be_bytes(id.0));
     GroupId((group & u128::MAX << (previous ^ group).ilog2()).to_be_bytes())
 }

@@ -6,6 +6,7 @@ mod continued;
 mod cut;
 mod deferred;
 mod erasure;
+mod feed;
 mod fence;
 mod forward;
 mod gateway;
@@ -465,6 +466,7 @@ impl Call<'_> {
             Action::Global(query, options) => Box::pin(self.read(Wanted::Query(query), options)).await,
             Action::Index(call) => Box::pin(self.manage_indexes(*call)).await,
             Action::Scan(scan) => Box::pin(self.scan(*scan)).await,
+            Action::Feed(feed) => Box::pin(self.feed(*feed)).await,
             Action::Rollback => Ok(Message::of(&Box::pin(self.rollback()).await?)),
             Action::AllocateIds(keys) => Box::pin(self.allocate_ids(keys, size)).await,
             Action::ReserveIds(keys) => Box::pin(self.reserve_ids(keys, size)).await,

@@ -7,6 +7,8 @@
 //! numbered rows, called pages. The pages form two generations. When the newer is full or old, the
 //! older is deleted, so trimming reads nothing.
 
+use std::ops::ControlFlow;
+
 use quorate_protocol::Slot;
 use serde::{Deserialize, Serialize};
 
@@ -102,6 +104,24 @@ impl RecentChanges {
             let page = rows.get(&layout::recent_row(number)).map_err(Interrupt::Failed)?.ok_or(DAMAGED)?;
             budget.fill_cache(page.len(), 4 * page.len() as Work)?;
             list = decode_page(&page)?;
+        }
+    }
+
+    /// Shows the slot and the row of each change, until `visit` breaks. An entity may have several.
+    pub(crate) fn visit_newest_first<R: Rows>(
+        &self,
+        rows: &R,
+        mut visit: impl FnMut(Slot, &[u8]) -> Result<ControlFlow<()>, R::Error>,
+    ) -> Result<ControlFlow<()>, R::Error> {
+        let (mut list, mut pages) = (self.inline.clone(), (self.first_page..self.next_page()).rev());
+        loop {
+            for (slot, row) in Vec::from_iter(list.iter()).into_iter().rev() {
+                if visit(Slot(slot), row)?.is_break() {
+                    return Ok(ControlFlow::Break(()));
+                }
+            }
+            let Some(number) = pages.next() else { return Ok(ControlFlow::Continue(())) };
+            list = decode_page(&rows.get(&layout::recent_row(number))?.ok_or(DAMAGED)?)?;
         }
     }
 

@@ -11,6 +11,7 @@ mod cost;
 mod differential;
 mod encodings;
 mod erasure;
+mod feed;
 mod floors;
 mod generate;
 mod histories;

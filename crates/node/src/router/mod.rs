@@ -1,6 +1,7 @@
 //! Takes a worker's reads and commits to a replica that can answer them, and serves those of other nodes.
 
 mod bookmark;
+mod changes;
 mod courier;
 mod cuts;
 mod gather;
@@ -36,6 +37,7 @@ use crate::peer_rpc::WorkerRequest;
 use crate::reachability::{NO_MAJORITY, Reachability};
 use crate::{Config, Error};
 pub use bookmark::Bookmark;
+pub use changes::FeedError;
 pub use cuts::{Cut, RECENT_MICROS};
 use peers::Peers;
 pub use scatter::{Gathered, PageSize};

@@ -10,7 +10,7 @@ use quorate_protocol::NodeId;
 use quorate_route::WriteLife;
 use quorate_transport::frame::Connection;
 use quorate_transport::rpc::{self, Responder};
-use quorate_worker::{AttemptError, Gathering, Permit, Survey, count_refusal};
+use quorate_worker::{AttemptError, Changes, Gathering, Permit, Survey, count_refusal};
 use tokio::task::spawn_local;
 
 use super::Router;
@@ -70,6 +70,17 @@ impl Router {
                 };
                 if let Some(answer) = responder.unless_abandoned(surveying).await {
                     let bytes = answer.as_ref().map_or(0, Survey::size);
+                    Box::pin(responder.send_when_drained(bytes, answer, || Err(no_room()))).await;
+                }
+            }
+            WorkerRequest::Changes { request, is_overflow } => {
+                let mut _permit = None;
+                let paging = async {
+                    _permit = Some(self.admit(forwarded(request.selection.tenant()), is_overflow).await?);
+                    Box::pin(self.worker().changes(*request, deadline)).await
+                };
+                if let Some(answer) = responder.unless_abandoned(paging).await {
+                    let bytes = answer.as_ref().map_or(0, Changes::size);
                     Box::pin(responder.send_when_drained(bytes, answer, || Err(no_room()))).await;
                 }
             }

@@ -30,12 +30,14 @@ pub struct Selection {
     part: Option<(u32, u32)>,
 }
 
-fn parse_part(text: &str) -> Result<(u32, u32)> {
+pub(super) fn parse_part(text: &str) -> Result<(u32, u32)> {
     let numbers = text.split_once('/').and_then(|(part, parts)| part.parse().ok().zip(parts.parse().ok()));
     numbers.filter(|&(part, parts)| (1..=parts).contains(&part)).context("it must be I/N, with I from 1 to N")
 }
 
 impl Selection {
+    pub(super) const ALL: Selection = Selection { kind: None, part: None };
+
     pub(super) fn request(&self, common: &Common) -> ScanGroupsRequest {
         let ((part, parts), partition) = (self.part.unwrap_or((1, 1)), common.partition());
         let edge = |part: u32| (u128::MAX / u128::from(parts) * u128::from(part)).to_be_bytes().to_vec();

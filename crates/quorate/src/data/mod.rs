@@ -3,6 +3,7 @@
 pub mod diverged;
 pub mod erase;
 pub mod export;
+pub mod feed;
 pub mod groups;
 mod heavy;
 pub mod import;

@@ -17,6 +17,7 @@ mod devices;
 mod disks;
 mod divergence;
 mod exports;
+mod feed;
 mod floods;
 mod followers;
 mod gateways;

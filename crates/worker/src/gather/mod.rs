@@ -8,6 +8,7 @@
 //! For each group that is a current read behind a barrier. A shard with a group for which it cannot be one is *declined*.
 
 mod allowance;
+mod changes;
 mod current;
 mod guard;
 mod indexes;
@@ -29,6 +30,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AttemptError, Worker};
 use allowance::Allowance;
+pub use changes::{Changes, ChangesRequest};
 use current::{Declining, Knowledge, deletions};
 use indexes::Indexes;
 use roster::Roster;
@@ -104,18 +106,19 @@ pub enum Gathering {
     Continued(Covered, Period, Straddle),
 }
 
-/// What a node keeps for queries without an ancestor.
+/// What a node keeps for queries without an ancestor, and for feeds.
 pub(crate) struct Gatherer {
     roster: Roster,
     indexes: Indexes,
     sessions: Sessions,
     guards: Sessions,
+    ledger: changes::Ledger,
 }
 
 impl Gatherer {
     pub(crate) fn new(memory: quorate_admission::Memory) -> Gatherer {
-        let (roster, sessions, guards) = Default::default();
-        Gatherer { roster, indexes: Indexes::new(memory), sessions, guards }
+        let (roster, sessions, guards, ledger) = Default::default();
+        Gatherer { roster, indexes: Indexes::new(memory), sessions, guards, ledger }
     }
 }
 
@@ -126,8 +129,9 @@ pub(crate) fn expire(shared: &crate::shared::Shared, now: Instant) {
     let guarded = shared.gatherer.guards.greatest_age(now);
     shared.store.keep_log_to_retrace(guarded.map_or(Duration::ZERO, |age| age + VOTED_WITHIN));
     let unused = (shared.gatherer.indexes.expire(now), shared.gatherer.roster.expire(now));
-    if !unused.0.is_empty() || unused.1.is_some() {
-        shared.pools.expensive.spawn(move || drop(unused));
+    let ledger = shared.gatherer.ledger.expire(now);
+    if !unused.0.is_empty() || unused.1.is_some() || ledger.is_some() {
+        shared.pools.expensive.spawn(move || drop((unused, ledger)));
     }
 }
 

@@ -158,7 +158,7 @@ impl Content {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use quorate_entity::pb::key::{PathElement, path_element::IdType};
     use quorate_entity::pb::mutation::Operation;
     use quorate_entity::{Commit, Mutation, Scope, pb};
@@ -166,7 +166,7 @@ mod tests {
 
     use super::*;
 
-    fn write(store: &Store, project: &str, id: i64, operation: fn(pb::Key) -> Operation) -> GroupId {
+    pub fn write(store: &Store, project: &str, id: i64, operation: fn(pb::Key) -> Operation) -> GroupId {
         let path = vec![PathElement { kind: "K".into(), id_type: Some(IdType::Id(id)) }];
         let given = pb::Mutation {
             operation: Some(operation(pb::Key { partition_id: None, path })),
@@ -181,12 +181,12 @@ mod tests {
         group
     }
 
-    fn new_store() -> Store {
+    pub fn new_store() -> Store {
         let options = quorate_storage::Options { shards: 1, partitions: 1, cache_bytes: 16 << 20 };
         Store::open(quorate_storage::NOWHERE.as_ref(), &options).unwrap().0
     }
 
-    fn upsert(key: pb::Key) -> Operation {
+    pub fn upsert(key: pb::Key) -> Operation {
         Operation::Upsert(pb::Entity { key: Some(key), ..Default::default() })
     }
 

@@ -1,0 +1,146 @@
+//! One page of a feed: the next changes of some shards, each from one of its replicas, which is found as for any read.
+
+mod position;
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use quorate_entity::feed::{FeedPage, Selection};
+use quorate_protocol::{GroupId, Shard};
+use quorate_worker::{Changes, ChangesRequest};
+
+use super::Router;
+use crate::Error;
+use crate::peer_rpc::WorkerRequest;
+use position::Position;
+
+/// What the shards of one page share. Those whose last pages were full share as much again. Each takes one entity in any case.
+const PAGE_BYTES: usize = 2 << 20;
+/// Shards that would take a page beyond this are left to the next, since clients accept 4 MiB.
+const MAX_PAGE_BYTES: usize = 3 << 20;
+const WIDTHS: RangeInclusive<usize> = 2..=128;
+/// A shard that is down delays the page of the others by this much.
+const MAX_WAIT: Duration = Duration::from_secs(4);
+const MAX_TROUBLES: usize = 8;
+
+/// Why a feed has no page.
+#[derive(Debug, thiserror::Error)]
+pub enum FeedError {
+    /// The client has given a wrong position.
+    #[error("{0}.")]
+    BadPosition(&'static str),
+    /// The position is of no use here.
+    #[error(
+        "the position is that of another cluster, or of the one that this was restored from. Drop your copy, and begin again \
+         without a position."
+    )]
+    OtherCluster,
+    /// The consumer may have writes that were given up.
+    #[error(
+        "shard {0} has been salvaged since this position, which may have taken writes back. Drop your copy of this part, and \
+         begin again without a position."
+    )]
+    Salvaged(u16),
+    /// None of the feed's shards could be read.
+    #[error(transparent)]
+    Failed(#[from] Error),
+}
+
+impl Router {
+    /// The changes after a client's position, as parts of an encoded page, and the rest of that page. `time` is the present, which is closed.
+    pub async fn changes(
+        &self,
+        selection: Selection,
+        range: RangeInclusive<GroupId>,
+        position: &[u8],
+        time: u64,
+        deadline: Instant,
+    ) -> Result<(Vec<Bytes>, FeedPage), FeedError> {
+        let shards = self.replicas().config.cluster.shards;
+        let selection = Arc::new(selection.in_cluster(self.replicas().directory.map().creation.cluster));
+        let mut position = match position {
+            [] => Position::new(&selection, range, shards, time),
+            bytes => Position::decode(bytes, &selection, range, shards)?,
+        };
+        let width = position.width.clamp(*WIDTHS.start(), *WIDTHS.end());
+        let lanes = position.turn..position.lanes.len().min(position.turn + width);
+        let deadline =
+            Instant::now() + MAX_WAIT.min(deadline.saturating_duration_since(Instant::now()) * 3 / 4);
+        let busy = position.lanes[lanes.clone()].iter().filter(|it| it.pass.is_some()).count();
+        let asking = lanes.clone().map(|place| {
+            let ((shard, groups), lane) = (position.groups_of(place, shards), &position.lanes[place]);
+            let request = ChangesRequest {
+                selection: selection.clone(),
+                range: lane.pass.as_ref().map_or(*groups.start(), |it| it.next)..=*groups.end(),
+                bookmark: lane.pass.as_ref().and_then(|it| it.bookmark.clone()),
+                since: lane.since,
+                began: position.began,
+                time,
+                room: PAGE_BYTES / if lane.pass.is_some() { busy } else { lanes.len() },
+            };
+            async move { (place, shard, self.changes_in(shard, request, deadline).await) }
+        });
+        let answers = join_all(asking).await;
+
+        let (mut parts, mut bytes, mut failures) = (Vec::new(), 0, Vec::new());
+        for (place, shard, answer) in answers {
+            let size = answer.as_ref().map_or(0, Changes::size);
+            if bytes > 0 && bytes + size > MAX_PAGE_BYTES {
+                bytes += size;
+                break;
+            }
+            (position.turn, bytes) = ((place + 1) % position.lanes.len(), bytes + size);
+            match answer {
+                Ok(Changes::Page { groups, next, until }) => {
+                    parts.push(groups);
+                    position.lanes[place].advance(until, next);
+                }
+                Ok(Changes::Salvaged) => return Err(FeedError::Salvaged(shard.0)),
+                Err(error) => {
+                    position.lanes[place].has_failed = true;
+                    failures.push((shard, error));
+                }
+            }
+        }
+        if failures.len() == position.lanes.len() {
+            return Err(failures.swap_remove(0).1.into());
+        }
+        position.width = match bytes {
+            _ if bytes > PAGE_BYTES * 3 / 4 => lanes.len() / 2,
+            _ if bytes < PAGE_BYTES / 4 => width * 2,
+            _ => width,
+        };
+        let (offsets, since) = (self.offsets(), position.lanes.iter().map(|it| it.since).min().unwrap_or(0));
+        let trouble = |(shard, why): &(Shard, Error)| format!("shard {} cannot be read: {why}", shard.0);
+        let page = FeedPage {
+            groups: Vec::new(),
+            has_more: position.turn > 0
+                || position.lanes.iter().any(|it| it.pass.is_some() && !it.has_failed),
+            complete_until: if since == 0 { 0 } else { offsets.time_of(since) },
+            time: offsets.time_of(time),
+            troubles: failures.iter().take(MAX_TROUBLES).map(trouble).collect(),
+            position: position.encode(),
+        };
+        Ok((parts, page))
+    }
+
+    async fn changes_in(
+        &self,
+        shard: Shard,
+        request: ChangesRequest,
+        deadline: Instant,
+    ) -> Result<Changes, Error> {
+        let (peers, request) = (self.replicas(), &request);
+        let attempt = |node, is_overflow, deadline| async move {
+            if node == peers.me {
+                return peers.worker.changes(request.clone(), deadline).await;
+            }
+            let question = WorkerRequest::Changes { request: Box::new(request.clone()), is_overflow };
+            question.ask(&peers.client, node, deadline).await
+        };
+        self.route(request.selection.tenant(), shard, false, deadline, attempt).await
+    }
+}
