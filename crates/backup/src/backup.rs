@@ -4,6 +4,7 @@ use object_store::PutMode;
 use serde::de::DeserializeOwned;
 
 use crate::bucket::Bucket;
+use crate::keys::{self, Keys};
 use crate::seal::{self, Seal};
 use crate::{Appended, Error, Label, Location, Patience, Result, Tally};
 
@@ -36,11 +37,12 @@ impl TallyFile {
 /// A backup whose label has been read.
 pub struct Backup {
     pub(crate) bucket: Bucket,
-    key: Option<[u8; 32]>,
+    pub(crate) keys: Keys,
+    /// It has the check of the key that the backup was opened with.
     label: Label,
 }
 
-fn key_check(id: u64, key: Option<&[u8; 32]>) -> Option<[u8; 32]> {
+pub(crate) fn key_check(id: u64, key: Option<&[u8; 32]>) -> Option<[u8; 32]> {
     key.map(|key| blake3::keyed_hash(key, &id.to_le_bytes()).into())
 }
 
@@ -51,7 +53,7 @@ impl Label {
     }
 }
 
-fn read<T: DeserializeOwned>(bucket: &Bucket, name: &str, seal: &Seal) -> Result<Option<T>> {
+pub(crate) fn read<T: DeserializeOwned>(bucket: &Bucket, name: &str, seal: &Seal) -> Result<Option<T>> {
     let decode = |bytes: bytes::Bytes| match seal.first_part(&bytes) {
         Ok(_) if seal::end_of_first_part(&bytes) != Ok(bytes.len()) => Err(seal::BROKEN),
         value => value,
@@ -72,7 +74,7 @@ fn wait_name(number: u64) -> String {
 }
 
 fn read_label(bucket: &Bucket) -> Result<Option<Label>> {
-    read(bucket, LABEL, &Seal::new(0, None, LABEL))
+    read(bucket, LABEL, &Seal::new(0, &[], LABEL))
 }
 
 /// Whether there is a file that a backup would overwrite, delete or take for its own.
@@ -139,10 +141,18 @@ impl Backup {
         let missing = || bucket.damaged(LABEL, "is missing, so there is no backup at that URL");
         let label = read_label(&bucket)?.ok_or_else(missing)?;
         let why = match (label.key_check, location.key) {
-            _ if label.is_opened_by(location) => return Ok(Backup { bucket, key: location.key, label }),
+            _ if label.is_opened_by(location) => {
+                return Ok(Backup { bucket, keys: Vec::from_iter(location.key), label });
+            }
             (_, None) => "says that it is encrypted. Give its key with --key-file",
             (None, _) => "says that it is not encrypted. Leave out --key-file",
-            _ => "says that it is encrypted with another key than that in --key-file",
+            (Some(_), Some(key)) => match keys::ending_with(&bucket, label.id, &key)? {
+                Some(keys) => {
+                    let label = Label { key_check: key_check(label.id, Some(&key)), ..label };
+                    return Ok(Backup { bucket, keys, label });
+                }
+                None => "says that it is encrypted with another key than that in --key-file",
+            },
         };
         Err(Error::Refused(format!("the backup's file {}/{LABEL} {why}", bucket.url)))
     }
@@ -167,7 +177,7 @@ impl Backup {
                 shards,
                 key_check: key_check(id, location.key.as_ref()),
             };
-            create(&bucket, LABEL, Seal::new(0, None, LABEL).begin(&label))?;
+            create(&bucket, LABEL, Seal::new(0, &[], LABEL).begin(&label))?;
         }
         let backup = Backup::open(location)?;
         if backup.label.cluster != cluster {
@@ -208,7 +218,7 @@ impl Backup {
     }
 
     pub(crate) fn seal(&self, name: &str) -> Seal {
-        Seal::new(self.label.id, self.key.as_ref(), name)
+        Seal::new(self.label.id, &self.keys, name)
     }
 
     fn empty_tally(&self) -> Tally {

@@ -67,10 +67,14 @@ impl Bucket {
         Error::Damaged { file: format!("{}/{name}", self.url), problem: problem.into() }
     }
 
-    /// A file of a newer release must not count as damaged, since writers give those up.
+    /// A file of a newer release or of a later key must not count as damaged, since writers give those up.
     pub fn unreadable(&self, name: &str, problem: &str) -> Error {
         let error = self.damaged(name, problem);
-        if problem == crate::seal::NEWER { Error::Refused(error.to_string()) } else { error }
+        if [crate::seal::NEWER, crate::seal::LATER_KEY].contains(&problem) {
+            Error::Refused(error.to_string())
+        } else {
+            error
+        }
     }
 
     fn explain(&self, name: &str, error: object_store::Error) -> Error {

@@ -194,12 +194,15 @@ impl Increment {
     /// The pieces in the bytes of one of its blocks.
     pub fn decode(&self, backup: &Backup, block: u32, sealed: &[u8]) -> Result<Vec<(GroupId, Piece)>> {
         let damaged = |problem| backup.bucket.unreadable(&self.name, problem);
-        let packed = backup.seal(&self.name).open(part(self.index.chapter.id, block as usize), sealed);
+        let packed = backup
+            .seal(&self.name)
+            .open(part(self.index.chapter.id, block as usize), sealed)
+            .map_err(damaged)?;
         // No seal covers a file's format, so the block itself decides. As the length of an LZ4 block, zstd's first bytes would mean 4 GB.
-        let plain = packed.and_then(|packed| match zstd::is_frame(&packed) {
+        let plain = match zstd::is_frame(&packed) {
             true => zstd::decompress(&packed, MAX_BLOCK_BYTES),
             false => lz4_flex::block::decompress_size_prepended(&packed).ok(),
-        });
+        };
         let plain = plain.ok_or_else(|| damaged(seal::BROKEN))?;
         let (mut rest, mut pieces) = (&plain[..], Vec::new());
         while !rest.is_empty() {

@@ -24,6 +24,7 @@ mod error;
 mod format;
 mod gaps;
 mod increment;
+mod keys;
 mod link;
 mod location;
 mod patience;

@@ -28,8 +28,7 @@ pub struct Location {
 
 /// Tells one key from another, and gives nothing of it away.
 ///
-/// It names the key in the operator's file, and is independent of the backup's label. So a later release can let a new key open the
-/// one that the files are sealed with, and change only this.
+/// It names the key in the operator's file, and is independent of the backup's label, which names only the first.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyFingerprint([u8; 32]);
 

@@ -62,10 +62,12 @@ pub fn variables_for(location: &Location) -> Result<[Variables; 3]> {
 }
 
 fn configure(layers: &[Variables]) -> AmazonS3Builder {
-    use AmazonS3ConfigKey::{AccessKeyId, Client, Token};
+    use AmazonS3ConfigKey::{AccessKeyId, Checksum, Client, Token};
 
     // The library would end every request after 30 s, however large it is. The link has the deadlines.
     let mut settings = vec![(Client(ClientConfigKey::Timeout), "1 day")];
+    // A bucket with Object Lock refuses a write without a checksum.
+    settings.push((Checksum, "sha256"));
     for layer in layers {
         let own =
             Vec::from_iter(layer.iter().filter_map(|(name, value)| Some((config_key(name)?, &**value))));
@@ -74,6 +76,10 @@ fn configure(layers: &[Variables]) -> AmazonS3Builder {
         settings.retain(|(key, _)| *key != Token || !has_access_key);
         settings.extend(own);
     }
+    // An empty value turns it off, for a server that refuses the header.
+    let has_checksum =
+        settings.iter().rfind(|(key, _)| *key == Checksum).is_some_and(|(_, name)| !name.is_empty());
+    settings.retain(|(key, name)| *key != Checksum || (has_checksum && !name.is_empty()));
     settings.into_iter().fold(AmazonS3Builder::new(), |it, (key, value)| it.with_config(key, value))
 }
 
@@ -149,6 +155,15 @@ mod tests {
         let saved = "\u{feff}# Ours\r\n\r\nexport AWS_REGION = \"eu\" \r\n AWS_SECRET_ACCESS_KEY='a$b=#'";
         assert_eq!((parse_file(saved), &*plain["AWS_SECRET_ACCESS_KEY"]), (Ok(plain.clone()), "a$b=#"));
         assert_eq!([parse_file("AWS_REGION=eu\nsecret"), parse_file("[default]")], [Err(2), Err(1)]);
+    }
+
+    #[test]
+    fn writes_have_a_checksum_unless_that_is_turned_off() {
+        let checksum = |file| configure(&[variables(file)]).get_config_value(&AmazonS3ConfigKey::Checksum);
+        assert_eq!(
+            [checksum("AWS_REGION=eu"), checksum("AWS_CHECKSUM_ALGORITHM=")],
+            [Some("sha256".into()), None]
+        );
     }
 
     #[test]

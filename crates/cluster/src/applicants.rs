@@ -44,9 +44,12 @@ impl ClusterMap {
         let is_named = |Applicant { name, .. }: &Applicant| match command {
             Command::Add { nodes } | Command::Admit { nodes } => nodes.contains(name),
             Command::Replace { node, with } => node == name || with.as_ref() == Some(name),
-            Command::Drain { .. } | Command::Rebuild { .. } | Command::Rebalance | Command::Pace { .. } => {
-                false
-            }
+            Command::Drain { .. }
+            | Command::Rebuild { .. }
+            | Command::Rebalance
+            | Command::Pace { .. }
+            | Command::Weigh { .. }
+            | Command::Move { .. } => false,
         };
         self.applicants().into_iter().filter(is_named).collect()
     }

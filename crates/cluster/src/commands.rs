@@ -36,7 +36,7 @@ pub enum Command {
         /// The name of the silent node.
         node: String,
     },
-    /// Makes the shares of each region's active nodes equal.
+    /// Gives each region's active nodes the shares that their weights ask for.
     Rebalance,
     /// How many of each region's replicas may move at a time. The default is one in 64.
     Pace {
@@ -47,6 +47,20 @@ pub enum Command {
     Admit {
         /// Their names.
         nodes: Vec<String>,
+    },
+    /// Gives nodes a weight, and their regions' nodes the shares that follow from it.
+    Weigh {
+        /// Their names.
+        nodes: Vec<String>,
+        /// See [`USUAL_WEIGHT`](crate::USUAL_WEIGHT).
+        weight: u16,
+    },
+    /// Moves one region's replica of a shard, and pins it there. No other shard moves.
+    Move {
+        /// Its number.
+        shard: u16,
+        /// The name of the node. Without one, the shard is only unpinned, in all regions.
+        to: Option<String>,
     },
 }
 
@@ -95,12 +109,19 @@ impl ClusterMap {
                     None => BTreeSet::new(),
                 }
             }
+            Command::Weigh { nodes, weight } => {
+                let nodes = self.find_all(nodes)?;
+                self.weigh(&nodes, *weight)?;
+                nodes.into_iter().map(|node| node.region).collect()
+            }
+            Command::Move { shard, to } => self.pin(*shard, to.as_deref()).map(|()| BTreeSet::new())?,
             Command::Rebalance => self.quorum().regions().collect(),
             Command::Pace { at_once } => {
                 self.moves_at_once = at_once.map_or(gentle_pace(self.places.len() as u16), NonZeroU16::get);
                 BTreeSet::new()
             }
         };
+        self.change_preferences(|_| {});
         for region in regions {
             if self.region(region).iter().all(|member| member.role != Role::Active) {
                 let last = before.region(region).iter().find(|member| member.role == Role::Active);
@@ -153,6 +174,7 @@ impl ClusterMap {
             return Err(format!("{name} can only be replaced with another node of its own region"));
         }
         self.assign(with.map(String::from).as_slice(), Role::Active)?;
+        heir.into_iter().for_each(|heir| self.bequeath(retired, heir));
         self.member_mut(retired).role = Role::Retired;
         for shard in self.shards() {
             let place = self.place_mut(shard, retired.region);
@@ -172,6 +194,7 @@ impl ClusterMap {
         };
         match command {
             Command::Add { nodes } => nodes.iter().try_for_each(must_answer),
+            Command::Move { to, .. } => to.iter().try_for_each(must_answer),
             Command::Replace { node, with } => {
                 with.iter().try_for_each(must_answer)?;
                 self.validate_retirement(node, census)
@@ -182,6 +205,7 @@ impl ClusterMap {
             Command::Rebuild { .. }
             | Command::Drain { .. }
             | Command::Rebalance
+            | Command::Weigh { .. }
             | Command::Pace { .. }
             | Command::Admit { .. } => Ok(()),
         }

@@ -4,14 +4,14 @@
 //! few nodes share all their shards, and a node has few peers however large the cluster is.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
-use quorate_protocol::{PerRegion, RegionId, Shard};
+use quorate_protocol::{NodeId, PerRegion, RegionId, Shard};
 
 use crate::{ClusterMap, Role};
 
 impl ClusterMap {
-    /// Gives the region's active nodes equal shares. `like` is the map whose alignment to follow.
+    /// Gives the region's active nodes shares in proportion to their weights. `like` is the map whose alignment to follow.
     pub fn balance(&mut self, region: RegionId, like: &ClusterMap) {
         let active = self.region(region).iter().filter(|member| member.role == Role::Active);
         let mut shares: BTreeMap<u16, Vec<Shard>> =
@@ -23,11 +23,16 @@ impl ClusterMap {
         let mut shares: Vec<(u16, Vec<Shard>)> = shares.into_iter().collect();
         // Where shares cannot be equal, the larger ones go to the nodes that have most already.
         shares.sort_by_key(|(_, share)| Reverse(share.len()));
-        let (shards, nodes) = (self.places.len(), shares.len());
-        let quota = |rank: usize| shards / nodes + usize::from(rank < shards % nodes);
+        let preferences = self.preferences();
+        let nodes = shares.iter().map(|&(number, _)| NodeId { region, number });
+        let claims: Vec<(u16, BTreeSet<Shard>)> =
+            nodes.map(|node| (preferences.weight(node), preferences.pinned_at(node).collect())).collect();
+        let quotas = apportion(self.places.len(), &claims);
+        let quota = |rank: usize| quotas[rank];
 
         for (rank, (_, share)) in shares.iter_mut().enumerate() {
             self.sort_by_attachment(share, region, like);
+            share.sort_by_key(|shard| !claims[rank].1.contains(shard));
             homeless.extend(share.drain(quota(rank).min(share.len())..));
         }
         homeless.sort_unstable_by_key(|&shard| Reverse(shard));
@@ -52,11 +57,25 @@ impl ClusterMap {
     }
 }
 
+/// How many shards each node gets, given its weight and its pinned shards. Each further shard goes to the node that is furthest
+/// below its share, as in Sainte-Laguë's method, and in a tie to the first.
+fn apportion(shards: usize, claims: &[(u16, BTreeSet<Shard>)]) -> Vec<usize> {
+    let mut quotas = Vec::from_iter(claims.iter().map(|(_, pinned)| pinned.len()));
+    let place = |rank: usize, quota: usize| {
+        Reverse((((2 * quota as u64 + 1) << 32) / u64::from(claims[rank].0.max(1)), rank))
+    };
+    let mut line = BinaryHeap::from_iter(quotas.iter().enumerate().map(|(rank, &quota)| place(rank, quota)));
+    for _ in quotas.iter().sum()..shards {
+        let Some(Reverse((_, rank))) = line.pop() else { break };
+        quotas[rank] += 1;
+        line.push(place(rank, quotas[rank]));
+    }
+    quotas
+}
+
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
-    use quorate_protocol::{NodeId, Quorum};
+    use quorate_protocol::Quorum;
 
     use super::*;
     use crate::Command;
@@ -87,6 +106,45 @@ mod tests {
         assert_eq!(run(&mut map, Command::Drain { nodes }), 5 * 128);
         assert_eq!(most_peers(&map), 4);
         assert_eq!(run(&mut map, Command::Rebalance), 0);
+    }
+
+    fn held(map: &ClusterMap, region: RegionId) -> Vec<usize> {
+        let count = |number| map.shards().filter(|&shard| map.place(shard, region).holder == number).count();
+        map.region(region).iter().map(|member| count(member.id.number)).collect()
+    }
+
+    #[test]
+    fn shares_follow_the_weights_and_an_heir_gets_its_predecessors() {
+        let (mut map, region) = (cluster(3, 240), RegionId::new(0));
+        let weigh = |number, weight| Command::Weigh { nodes: vec![name(region, number)], weight };
+        assert_eq!((run(&mut map, weigh(1, 200)), held(&map, region)), (40, vec![60, 120, 60]));
+        assert_eq!(run(&mut map, Command::Rebalance), 0);
+        let heir = enrol(&mut map, &[region], 3..4).pop();
+        assert_eq!(run(&mut map, Command::Replace { node: name(region, 1), with: heir }), 120);
+        assert_eq!(held(&map, region), [60, 0, 60, 120]);
+        for refused in [weigh(0, 0), weigh(0, 10_001), weigh(1, 50), weigh(9, 50)] {
+            assert!(map.clone().obey(&refused).is_err(), "{refused:?}");
+        }
+        assert_eq!((run(&mut map, weigh(3, 100)), map.sections.len()), (40, 0));
+        map.cluster_version = 13;
+        assert!(map.obey(&weigh(0, 50)).unwrap_err().contains("version 14"));
+    }
+
+    #[test]
+    fn a_shard_that_was_moved_by_hand_stays_until_its_node_leaves() {
+        let (mut map, region) = (cluster(3, 12), RegionId::new(0));
+        let pin = |shard, number: Option<u16>| Command::Move { shard, to: number.map(|it| name(region, it)) };
+        assert_eq!((run(&mut map, pin(0, Some(2))), held(&map, region)), (1, vec![3, 4, 5]));
+        assert_eq!((run(&mut map, Command::Rebalance), map.place(Shard(0), region).holder), (1, 2));
+        (1..7).for_each(|shard| _ = run(&mut map, pin(shard, Some(2))));
+        run(&mut map, Command::Rebalance);
+        assert!(
+            (0..7).all(|shard| map.place(Shard(shard), region).holder == 2) && held(&map, region)[2] == 7
+        );
+        assert_eq!([pin(6, None), Command::Rebalance].map(|it| run(&mut map, it)), [0, 1]);
+        run(&mut map, Command::Drain { nodes: vec![name(region, 2)] });
+        assert_eq!((held(&map, region), map.sections.len()), (vec![6, 6, 0], 0));
+        assert!([pin(12, Some(0)), pin(0, Some(2))].iter().all(|it| map.clone().obey(it).is_err()));
     }
 
     #[test]

@@ -28,7 +28,7 @@ mod start;
 
 pub use quorate_cluster::{
     ClusterMap, Command, Damage, ID_COUNTER_GROUP, LostShard, MapVersion, Member, Place, Progress, Role,
-    SYSTEM_GROUP, Share,
+    SYSTEM_GROUP, Share, USUAL_WEIGHT,
 };
 pub use quorate_protocol::Quorum;
 pub use quorate_route::{Error, STOPPED, WRITE_LIFE};

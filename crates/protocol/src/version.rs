@@ -46,6 +46,12 @@ pub enum Feature {
     VersionOffsets,
     /// Nodes ask each other for the changes of a shard.
     Feed,
+    /// Nodes ask each other for the sizes of their shards.
+    Statistics,
+    /// The map has the nodes' weights, and the shards that are pinned to them.
+    PlacementPreferences,
+    /// A backup has files that a later key has sealed.
+    BackupKeyChanges,
 }
 
 impl Feature {

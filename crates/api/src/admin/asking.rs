@@ -32,6 +32,8 @@ pub enum Question {
     GiveUp { group: GroupId },
     // Since version 14.
     Top { rows: usize },
+    Sizes,
+    Statistics { database: [String; 2] },
 }
 
 /// Reads on a thread that may block, if this node's copy of `group`'s shard is one to go by.

@@ -1,5 +1,6 @@
 //! `/admin/cluster`, `/admin/upgrade` and `/admin/salvage`: who holds how many shards, and orders to change that.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -23,10 +24,28 @@ pub struct NodeList {
     /// The names of those that wait for an operator to let them in.
     #[serde(default)]
     pub waiting: Vec<String>,
+    /// The weights that are not the usual one, by the nodes' names.
+    #[serde(default)]
+    pub weights: BTreeMap<String, u16>,
+    /// The shards that are pinned to each node.
+    #[serde(default)]
+    pub pinned: BTreeMap<String, Vec<u16>>,
 }
 
 fn list(node: &Node, progress: Progress) -> Json<NodeList> {
-    Json(NodeList { progress, waiting: node.map().applicants().into_iter().map(|it| it.name).collect() })
+    let map = node.map();
+    let (waiting, preferences) =
+        (map.applicants().into_iter().map(|it| it.name).collect(), map.preferences());
+    let weights = map.members().map(|it| (it.name.clone(), preferences.weight(it.id)));
+    let pinned = map
+        .members()
+        .map(|it| (it.name.clone(), Vec::from_iter(preferences.pinned_at(it.id).map(|it| it.0))));
+    Json(NodeList {
+        progress,
+        waiting,
+        weights: weights.filter(|it| it.1 != quorate_node::USUAL_WEIGHT).collect(),
+        pinned: pinned.filter(|it| !it.1.is_empty()).collect(),
+    })
 }
 
 pub async fn progress(State(node): State<Arc<Node>>) -> Json<NodeList> {

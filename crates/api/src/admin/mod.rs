@@ -1,6 +1,7 @@
 //! The operator's endpoints, under `/admin`. Any node answers for the whole cluster, by asking the others.
 
 pub(crate) mod asking;
+mod audit;
 mod backup;
 mod cluster;
 mod diverged;
@@ -8,6 +9,7 @@ mod group;
 mod health;
 mod index;
 mod lost;
+pub mod sizes;
 mod status;
 pub(crate) mod symptoms;
 mod tokens;
@@ -42,12 +44,13 @@ const MAX_CATCH_UP_TIME: Duration = Duration::from_secs(60);
 
 /// The paths under `/admin`. From now on the node also answers the other nodes' questions.
 pub(crate) fn routes(node: &Arc<Node>) -> Router<Arc<Node>> {
-    let this = node.clone();
+    let sizing = Arc::new(sizes::Sizing::default());
+    let shared = (node.clone(), sizing.clone());
     node.handle(Service::Admin, move |question, _| {
-        let node = this.clone();
+        let (node, sizing) = shared.clone();
         async move {
             match postcard::from_bytes(&question) {
-                Ok(question) => answer(&node, question).await,
+                Ok(question) => answer(&node, &sizing, question).await,
                 Err(_) => encode::<()>(Err("it does not know this question".into())),
             }
         }
@@ -55,6 +58,7 @@ pub(crate) fn routes(node: &Arc<Node>) -> Router<Arc<Node>> {
     Router::new()
         .route("/admin/status", get(status::of_cluster))
         .route("/admin/top", get(top::of_cluster))
+        .route("/admin/sizes", get(sizes::of_region).layer(axum::Extension(sizing)))
         .route("/admin/cluster", get(cluster::progress).post(cluster::order))
         .route("/admin/upgrade", get(cluster::plan_upgrade).post(cluster::upgrade))
         .route("/admin/salvage", get(cluster::damage).post(cluster::salvage))
@@ -66,12 +70,15 @@ pub(crate) fn routes(node: &Arc<Node>) -> Router<Arc<Node>> {
         .route("/admin/indexes", get(index::list).post(index::change))
         .merge(backup::routes())
         .merge(tokens::routes())
+        .route_layer(axum::middleware::from_fn(audit::log))
 }
 
-async fn answer(node: &Arc<Node>, question: Question) -> Bytes {
+async fn answer(node: &Arc<Node>, sizing: &sizes::Sizing, question: Question) -> Bytes {
     match question {
         Question::Status => encode(Ok(status::of_node(node).await)),
         Question::Top { rows } => encode(Ok(top::of_node(node, rows).await)),
+        Question::Sizes => encode(Ok(sizing.of_node(node))),
+        Question::Statistics { database } => encode(sizing.statistics(node, database).await),
         Question::Log { group, limit } => encode(group::of_replica(node, group, limit).await),
         Question::Compare { group } => {
             node.compare_replicas(group).await;

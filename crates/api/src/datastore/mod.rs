@@ -25,6 +25,7 @@ mod reservations;
 mod retry;
 mod scan;
 mod spanning;
+mod statistics;
 mod warm;
 mod watch;
 
@@ -463,7 +464,10 @@ impl Call<'_> {
                 Box::pin(self.commit(writes, size)).await
             }
             Action::Commit(writes) => Box::pin(self.commit_unless_a_copy(writes, size)).await,
-            Action::Global(query, options) => Box::pin(self.read(Wanted::Query(query), options)).await,
+            Action::Global(query, options) => match query.of_statistics() {
+                Some(database) => Box::pin(self.query_statistics(*query, database, options)).await,
+                None => Box::pin(self.read(Wanted::Query(query), options)).await,
+            },
             Action::Index(call) => Box::pin(self.manage_indexes(*call)).await,
             Action::Scan(scan) => Box::pin(self.scan(*scan)).await,
             Action::Feed(feed) => Box::pin(self.feed(*feed)).await,

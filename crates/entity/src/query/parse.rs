@@ -144,8 +144,12 @@ fn kind(kinds: &[&str], extent: Extent) -> Result<Option<CompactString>, Invalid
     require!(name.as_bytes() != OUTBOX_KIND, "queued messages cannot be read: query what they write instead");
     match Metadata::named(name) {
         Some(_) if extent == Extent::Group => Err(filter::not_in_one_group()),
+        None if super::global::is_statistic(name) => {
+            require!(extent != Extent::Group, "a query of statistics has no ancestor");
+            Ok(Some(name.into()))
+        }
         None if is_reserved(name.as_bytes()) && History::named(name).is_none() => Err(Invalid::Unsupported(
-            "statistics are not supported: count with an aggregation, or query __namespace__, __kind__ or __property__".into(),
+            "of the statistics, only __Stat_Total__ and __Stat_Kind__ are supported. There are also __namespace__, __kind__ and __property__".into(),
         )),
         _ => Ok(Some(name.into())),
     }

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use quorate_backup::{Backup, Error, KeyFingerprint, Location, Result, Settings};
 use quorate_cluster::ClusterMap;
+use quorate_protocol::version::Feature;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
@@ -49,12 +50,19 @@ pub fn with_own_secrets(
         let why = "the node has no key for the backup. Restart `quorate serve` with --key-file and the backup's key file";
         return Err(Error::Refused(why.into()));
     };
-    let file = std::fs::read(&path).map_err(text);
-    let key = file.and_then(|file| Ok(Location::new(&location.url, Some(&file)).map_err(text)?.key));
-    let location = key.map(|key| Location { key, ..location });
-    location.and_then(|it| is_right(&it).then_some(it).ok_or("it has another key".into())).map_err(|why| {
+    let with_key_in = |path: &PathBuf| -> Answer<Location> {
+        let file = std::fs::read(path).map_err(text)?;
+        let own = Location {
+            key: Location::new(&location.url, Some(&file)).map_err(text)?.key,
+            ..location.clone()
+        };
+        is_right(&own).then_some(own).ok_or("it has another key".into())
+    };
+    // While the key is being changed, a node needs both.
+    with_key_in(&path).or_else(|why| with_key_in(&path.with_added_extension("new")).map_err(|_| why)).map_err(|why| {
         Error::Refused(format!(
-            "the backup's key is not in {}: {why}. Copy the backup's key file there, and let the node's user read it",
+            "the backup's key is not in {0}: {why}. Copy the backup's key file there, or to {0}.new for a change of the key, and \
+             let the node's user read it",
             path.display()
         ))
     })
@@ -107,6 +115,34 @@ pub fn drop_secrets(map: &mut ClusterMap, checked: Option<&Settings>) -> Answer<
 }
 
 impl Backups {
+    /// Has the running backup go on with the key that has this fingerprint. It may be repeated.
+    pub async fn change_key(&self, new: KeyFingerprint) -> Answer<()> {
+        let map = self.current_map().await?;
+        if !map.allows(Feature::BackupKeyChanges) {
+            return Err("that needs a cluster at version 14. Run `quorate cluster upgrade` first".into());
+        }
+        let running = Settings::find(&map.sections).map_err(text)?.ok_or("no backup is running")?;
+        if running.fingerprint == Some(new) {
+            return Ok(());
+        }
+        self.check_all_have_secrets(&running.location, Some(new)).await?;
+        let (node, location) = (self.node.clone(), running.location.clone());
+        self.with_backup(&running, move |backup, _| {
+            backup.add_key(&locate(node.config(), &location, Some(new))?)
+        })
+        .await?;
+        let changed = Settings { fingerprint: Some(new), ..running.clone() };
+        self.change_map(|map| match Settings::find(&map.sections).map_err(text)? {
+            Some(found) if found == running || found == changed => {
+                map.sections.insert(Settings::SECTION.into(), changed.encode());
+                Ok(())
+            }
+            _ => Err("the backup's settings have just been changed".into()),
+        })
+        .await
+        .map_err(|why| format!("{why}. Repeat the command, and keep both keys until it has succeeded"))
+    }
+
     /// Fails if some node lacks the secrets for these settings. One that is silent must not keep a backup from starting. It says in
     /// `quorate status` what it lacks, once it is back.
     pub(super) async fn check_all_have_secrets(

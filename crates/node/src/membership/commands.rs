@@ -30,6 +30,9 @@ impl Membership {
             Command::Add { nodes } => {
                 self.census(Vec::from_iter(nodes.iter().flat_map(|name| map.find(name))), SILENT_AFTER).await
             }
+            Command::Move { to, .. } => {
+                self.census(to.as_ref().and_then(|it| map.find(it).ok()), SILENT_AFTER).await
+            }
             Command::Rebuild { node } => self.census(map.find(node).ok(), SILENT_AFTER).await,
             Command::Replace { node, .. } => match map.find(node) {
                 Ok(id) => {
@@ -39,9 +42,11 @@ impl Membership {
                 }
                 Err(_) => self.full_census(&map).await,
             },
-            Command::Drain { .. } | Command::Rebalance | Command::Pace { .. } | Command::Admit { .. } => {
-                Census::default()
-            }
+            Command::Drain { .. }
+            | Command::Rebalance
+            | Command::Pace { .. }
+            | Command::Admit { .. }
+            | Command::Weigh { .. } => Census::default(),
         };
         self.change_map(deadline, |map| {
             let (admitted, mut census) = (map.applicants_in(&command), census.clone());

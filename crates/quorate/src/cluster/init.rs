@@ -27,8 +27,8 @@ pub struct Args {
     /// The folder to make. Each node needs its own files from it, in the same layout
     #[arg(long, value_name = "DIR", default_value = "quorate-cluster")]
     out: PathBuf,
-    /// Fixed for ever. Allow 10 or more for each node that a region may ever have
-    #[arg(long, default_value_t = 256)]
+    /// Fixed for ever. Allow 10 or more for each node that a region may ever have. The default suits 200
+    #[arg(long, default_value_t = 2048)]
     shards: u16,
     /// Fixed for ever. A node runs at most one worker for each, and only as many as its load needs. The default suits
     /// machines like this one

@@ -89,6 +89,27 @@ enum Action {
         #[arg(long, value_name = "NODE")]
         with: Option<String>,
     },
+    /// Give nodes a weight. The active nodes of a region hold shards in proportion to theirs
+    Weight {
+        /// From 1 to 10000. Every node has 100 at first, so 200 stands for twice the shards
+        weight: u16,
+        /// Names from `quorate cluster list`. A spare can be given its weight before it is added
+        #[arg(required = true)]
+        nodes: Vec<String>,
+    },
+    /// Move one shard to a node, in that node's region, and pin it there
+    ///
+    /// A pinned shard counts towards its node's share, and later orders move only others. The pin ends when the node is drained.
+    Move {
+        /// A number from `quorate sizes --shards` or `quorate top`
+        shard: u16,
+        /// An active node
+        #[arg(long, value_name = "NODE", required_unless_present = "unpin")]
+        to: Option<String>,
+        /// Move nothing, and let later orders move the shard again
+        #[arg(long, conflicts_with = "to")]
+        unpin: bool,
+    },
     /// Even out the nodes' shares, and wait for all moves that are under way
     Rebalance,
     Salvage(salvage::Args),
@@ -134,6 +155,8 @@ pub fn run(args: Args) -> Result<()> {
         }
         Action::Drain { nodes } => Command::Drain { nodes },
         Action::Replace { node, with } => Command::Replace { node, with },
+        Action::Weight { weight, nodes } => Command::Weigh { nodes, weight },
+        Action::Move { shard, to, .. } => Command::Move { shard, to },
         Action::Rebalance => Command::Rebalance,
     };
     let client = args.target.connect()?;
@@ -239,11 +262,24 @@ fn upgrade(client: &Client, is_dry_run: bool, json: bool) -> Result<()> {
 }
 
 fn show(list: &NodeList, json: bool) -> Result<()> {
+    let NodeList { progress, waiting, weights, pinned } = list;
+    for Share { name, region, .. } in
+        progress.nodes.iter().filter(|it| it.role == Role::Active && it.wanted == 0)
+    {
+        let shards: usize = progress.nodes.iter().filter(|it| it.region == *region).map(|it| it.wanted).sum();
+        remark!(
+            "warning: {name} is active, but gets none of the {shards} shards, so it adds no capacity. Raise its weight, or move a \
+             shard to it. More shards need a new cluster, restored from a backup."
+        );
+    }
     if json {
         return print_json(list);
     }
-    let NodeList { progress, waiting } = list;
-    let lines = progress.nodes.iter().map(|node| node_line(node, waiting.contains(&node.name)));
+    let lines = progress.nodes.iter().map(|node| {
+        let weight = weights.get(&node.name).map(|weight| format!(", weight {weight}"));
+        let pinned = pinned.get(&node.name).map(|shards| format!(", pinned {shards:?}"));
+        node_line(node, waiting.contains(&node.name)) + &String::from_iter(weight.into_iter().chain(pinned))
+    });
     let heading = "NODE\tREGION\tPEER ADDRESS\tROLE\tSHARDS".to_owned();
     let moves =
         (progress.moves_left > 0).then(|| format!("{} replicas are still to move.", progress.moves_left));

@@ -85,6 +85,14 @@ enum Command {
         #[command(flatten)]
         key: Key,
     },
+    /// Encrypt all further files of the running backup with a new key, which then opens the earlier ones too
+    ///
+    /// First copy the new key to backup.key.new on each node, beside backup.key. Afterwards rename it to backup.key.
+    ChangeKey {
+        /// The new key
+        #[arg(long, value_name = "FILE")]
+        key_file: PathBuf,
+    },
     /// Stop the backup, and leave its files. To have the last writes in it, run `wait` first
     Stop,
 }
@@ -241,6 +249,18 @@ pub fn run(Args { command, json, target, .. }: Args) -> Result<()> {
                 }
             })?;
             wait(&target, START_WAITS_FOR).context("the backup has been started, but is not getting on")?;
+            show(&status(&target)?, json).map(drop)
+        }
+        Command::ChangeKey { key_file } => {
+            let url = status(&target)?.running.context("no backup is running")?.url;
+            let key = Key { key_file: Some(key_file) }.locate(&url)?.fingerprint();
+            target
+                .connect()?
+                .post::<()>("/admin/backup/key", &key)
+                .context("cannot change the backup's key")?;
+            wait(&target, START_WAITS_FOR)
+                .context("the key has been changed, but the backup is not getting on")?;
+            remark!("The backup now needs the new key. On each node, rename backup.key.new to backup.key.");
             show(&status(&target)?, json).map(drop)
         }
         Command::Status => show(&status(&target)?, json)?.map_or(Ok(()), |problem| bail!(problem)),

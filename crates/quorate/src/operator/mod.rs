@@ -5,6 +5,7 @@ pub mod erasures;
 pub mod index;
 pub mod prepare_move;
 pub mod restore_store;
+pub mod sizes;
 pub mod status;
 pub mod top;
 pub mod verify;

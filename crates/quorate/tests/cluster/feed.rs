@@ -6,7 +6,7 @@ use std::process::Output;
 use quorate_entity::feed::FeedRequest;
 use quorate_entity::scan::ScanGroupsRequest;
 use quorate_lab::Fault;
-use quorate_lab::Region::{EuEast, EuWest, UsEast, UsWest};
+use quorate_lab::Region::{EuEast, EuWest, UsCentral, UsEast, UsWest};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tonic::Code;
@@ -178,4 +178,26 @@ fn a_restored_cluster_refuses_its_originals_position_and_has_a_feed_of_its_own()
     let lines = run("feed --once --position own --dir new").unwrap();
     assert!(copy.apply(&lines) > 0 && !lines.contains("reset"), "{lines}");
     copy.assert_equals(&run("export --dir new").unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_salvage_ends_the_positions_from_before_it() {
+    let rig = Rig::with_few_shards().await;
+    rig.mark_tallies(1).await;
+    rig.feed("before", "");
+    let america = [UsEast, UsCentral, UsWest];
+    crate::recovery::to_nodes(&rig, &america, |node| Fault::Kill { node }).await;
+    rig.lose_disks(&america, crate::operator::SHARDS).await;
+    rig.salvage().await;
+    assert!(failure(rig.try_feed("before", "")).contains("has been salvaged"));
+
+    // The time of the salvage is noted a moment after it, and ends a position from that moment too.
+    let mut copy = Mirror::default();
+    let mut attempts = 0..;
+    eventually("a new consumer gets everything", async || {
+        let output = rig.try_feed(&format!("after-{}", attempts.next().unwrap()), "");
+        output.status.success() && copy.apply(str::from_utf8(&output.stdout).unwrap()) > 0
+    })
+    .await;
+    copy.assert_equals(&rig.command("export --project test"));
 }

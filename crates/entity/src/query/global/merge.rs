@@ -73,7 +73,7 @@ impl GlobalQuery {
         }
     }
 
-    fn run<'a>(
+    pub(super) fn run<'a>(
         &self,
         search: &mut impl Search<'a, Error = Corrupt>,
         note: &[u8],

@@ -10,6 +10,7 @@ mod index;
 mod merge;
 mod metadata;
 mod realm;
+mod statistics;
 mod straddle;
 mod within;
 
@@ -22,6 +23,8 @@ pub(super) use metadata::Metadata;
 use quorate_protocol::{Footprint, GroupId, Tenant};
 pub use realm::Realm;
 use serde::{Deserialize, Serialize};
+pub(super) use statistics::is_statistic;
+pub use statistics::{Size, Sizes};
 pub use straddle::{Side, Straddle};
 pub use within::Change;
 

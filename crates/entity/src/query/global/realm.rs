@@ -54,6 +54,11 @@ impl Realm {
         (txn.owner().is_some() || refers()).then(|| Realm::of_project(txn.tenant))
     }
 
+    /// Stands for its project.
+    pub fn project_hash(self) -> u32 {
+        self.project
+    }
+
     /// Whether a group can be in both.
     pub fn overlaps(self, other: Realm) -> bool {
         let namespaces = [self.namespace, other.namespace];

@@ -130,3 +130,47 @@ async fn an_upgrade_takes_the_secrets_out_of_the_map_once_every_node_has_its_own
         .await;
     assert!(secrets_of(&desk).iter().all(|secret| !holds(&node.data, secret)));
 }
+
+/// The store refuses writes without a checksum, as a bucket with Object Lock does.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_key_changes_without_a_new_copy_and_the_former_one_opens_no_later_file() {
+    let (desk, store) = Desk::with_store();
+    store.decide_by(|request| {
+        match request.method != "PUT" || request.headers.contains_key("x-amz-checksum-sha256") {
+            true => Fate::Served,
+            false => Fate::Status(400),
+        }
+    });
+    let rig = Rig::start_with(|it| (it.regions, it.shards) = (Some(3), Some(4))).await;
+    let (at, dir) = (desk.equip(&rig), rig.demo.dir().display());
+    desk.run(&format!("quorate put User/ada {at} && quorate backup start --to {URL} --key-file key {at}"));
+    let mut earlier = store.files.lock().unwrap().clone();
+    earlier.retain(|name, _| name.contains("shards/"));
+
+    for (key, user) in [("second", "bob"), ("third", "carol")] {
+        let change = format!("quorate backup change-key --key-file {key} {at}");
+        desk.refuses(&format!("openssl rand -hex 32 > {key}; {change}"), "backup.key.new");
+        desk.run(&format!("cp {key} {dir}/backup.key.new && {change} && {change}"));
+        desk.run(&format!("mv {dir}/backup.key.new {dir}/backup.key && quorate put User/{user} {at} && quorate backup wait {at}"));
+    }
+    desk.refuses(
+        &format!("cp key {dir}/backup.key.new; quorate backup change-key --key-file key {at}"),
+        "has had that key",
+    );
+    let status = desk.run(&format!("quorate backup status --json {at} && quorate backup stop {at}"));
+    assert!(status.contains(r#""gaps":[]"#), "{status}");
+    assert!(
+        !earlier.is_empty()
+            && earlier.iter().all(|(name, file)| store.files.lock().unwrap().get(name) == Some(file))
+    );
+
+    for former in ["key", "second"] {
+        desk.refuses(
+            &format!("quorate backup verify --from {URL} --key-file {former}"),
+            "key has been changed",
+        );
+    }
+    desk.run(&format!("quorate backup verify --from {URL} --key-file third"));
+    let restored = desk.restored(&format!("{URL} --key-file third"));
+    assert!(["ada", "bob", "carol"].iter().all(|user| restored.contains(user)), "{restored}");
+}
