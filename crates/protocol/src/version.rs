@@ -52,6 +52,8 @@ pub enum Feature {
     PlacementPreferences,
     /// A backup has files that a later key has sealed.
     BackupKeyChanges,
+    /// The map has policies for expiry, and groups have their indexes.
+    Expiry,
 }
 
 impl Feature {

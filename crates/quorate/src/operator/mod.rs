@@ -8,6 +8,7 @@ pub mod restore_store;
 pub mod sizes;
 pub mod status;
 pub mod top;
+pub mod ttl;
 pub mod verify;
 pub mod vouch;
 
