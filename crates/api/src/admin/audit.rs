@@ -10,7 +10,7 @@ use quorate_trace::shown;
 use crate::auth::Pass;
 
 /// The orders whose bodies are logged. Those of all others may hold secrets.
-const PLAIN_ORDERS: [&str; 3] = ["/admin/cluster", "/admin/indexes", "/admin/salvage"];
+const PLAIN_ORDERS: [&str; 4] = ["/admin/cluster", "/admin/expiry", "/admin/indexes", "/admin/salvage"];
 /// As much as the handlers take.
 const MAX_BODY_BYTES: usize = 2 << 20;
 const MAX_LOGGED_LETTERS: usize = 4096;

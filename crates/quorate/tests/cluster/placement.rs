@@ -29,7 +29,7 @@ async fn shards_follow_weights_and_single_moves_under_load() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_admins_commands_are_logged_with_their_token_and_without_secrets() {
     let rig = Rig::start_with(|it| (it.shards, it.regions, it.secure) = (Some(2), Some(3), true)).await;
-    let token = rig.command("token create --access admin --all-projects --name on-call --via us-east");
+    let token = rig.command("token create --access admin --all-projects on-call --via us-east");
     let token = token.trim();
     assert!(
         !rig.try_command(&format!("cluster drain nobody --token {token} --via us-east")).status.success()
