@@ -195,6 +195,15 @@ impl<I: Default + DeserializeOwned> Summary<I> {
     }
 }
 
+/// The version in the value of a head's row, and its indexes unless they are encoded just as in the `other` row.
+pub fn summary_beside(row: &[u8], other: &[u8]) -> Result<(u64, Option<Vec<GroupIndex>>), Corrupt> {
+    let (whole, others) = (content(row)?, content(other)?);
+    let rest = &mut &*whole;
+    take::<UnreadIndexes>(rest)?;
+    let is_same = others.starts_with(&whole[..whole.len() - rest.len()]);
+    Ok((take(rest)?, (!is_same).then(|| take(&mut &*whole)).transpose()?))
+}
+
 /// The value of a row, as it would be in a group that has no indexes.
 pub fn without_indexes(key: &[u8], value: Bytes) -> Result<Bytes, Corrupt> {
     match key {

@@ -8,6 +8,7 @@ use quorate_protocol::{
     Outlook, Page, Slot, Stored, prefetch,
 };
 
+use crate::group::packed::Packed;
 use crate::group::{apply, forecast, load};
 use crate::parts::Parts;
 use crate::{Error, Reach, Result};
@@ -22,8 +23,9 @@ impl Cached<'_> {
         let Some((first, _)) = touched.clone().next() else { return };
         let forecasts = touched.clone().filter_map(|(_, forecast)| forecast);
         forecasts.clone().for_each(|forecast| prefetch(&*forecast.result));
+        forecasts.clone().for_each(|it| forecast::peek(it, prefetch));
         self.0.memory_of(first).prefetch(touched.map(|(group, _)| group));
-        forecasts.for_each(forecast::prefetch);
+        forecasts.for_each(|it| forecast::peek(it, Packed::prefetch_rows));
     }
 }
 

@@ -18,7 +18,7 @@ use std::sync::{Arc, Weak, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use quorate_protocol::Shard;
+use quorate_protocol::{GroupId, Shard};
 use rocksdb::WriteBatch;
 
 use crate::damage::{mark, owner};
@@ -28,7 +28,7 @@ use crate::engine::reader::{Reach, Tables};
 use crate::engine::row_cache::Following;
 use crate::engine::settings;
 use crate::group::record::GroupRecord;
-use crate::memory::change_set::{ChangeSet, ShardChanges};
+use crate::memory::change_set::{ChangeSet, GroupChanges, Part, ShardChanges, in_turn};
 use crate::memory::changed_rows::ChangedRows;
 use crate::memory::metadata::{Metadata, SavedMetadata};
 use crate::parts::Parts;
@@ -166,11 +166,15 @@ fn flush(parts: &Parts, &Written { cut, cuts, ref forgotten }: &Written) -> Resu
     Ok(())
 }
 
+fn all_groups<'a>(shards: &[(&Shard, &'a ShardChanges)]) -> Vec<(GroupId, &'a GroupChanges)> {
+    shards.iter().flat_map(|(_, changes)| &changes.groups).map(|(group, it)| (*group, &**it)).collect()
+}
+
 fn update_cached_rows(cache: Following, shards: &[(&Shard, &ShardChanges)]) {
     if shards.iter().any(|(_, changes)| changes.is_cleared) {
         cache.clear(None);
     }
-    for (&group, changes) in shards.iter().flat_map(|(_, changes)| &changes.groups) {
+    for (group, changes) in in_turn(&all_groups(shards), &[Part::Rows]) {
         for (generation, rows) in Generation::BOTH.into_iter().zip(&changes.rows) {
             rows.each(|change| {
                 if quorate_entity::is_entity(change.0) {
@@ -197,7 +201,7 @@ pub fn take_despite_backlog(parts: &Parts) -> Result<()> {
 /// be missing there, so its group must be marked before any reader, or any restart, can see these tables.
 fn mark_broken_groups(parts: &Parts, shards: &[(&Shard, &ShardChanges)]) -> Result<()> {
     let mut has_marked = false;
-    for (&group, changes) in shards.iter().flat_map(|(_, changes)| &changes.groups) {
+    for (group, changes) in in_turn(&all_groups(shards), &[Part::Record, Part::Rows]) {
         if !changes.rows.iter().all(ChangedRows::is_sound) {
             mark::mark_if_present(parts, group, true)?;
             has_marked = true;
@@ -216,10 +220,9 @@ fn add_shard(parts: &Parts, batch: &mut WriteBatch, family: Family, shard: Shard
         let (first, last) = shard.bounds(parts.format.shards);
         engine.delete_span(batch, family, &layout::group_span(first, last));
     }
-    let mut groups = Vec::from_iter(changes.groups.iter().map(|(group, changes)| (*group, changes)));
-    groups.sort_unstable_by_key(|(group, _)| u128::from_be_bytes(group.0));
+    let needed = if matches!(family, Family::Rows) { Part::Rows } else { Part::Record };
     let (mut buffer, mut small) = (Vec::new(), [0; 128 + 2 * size_of::<State>()]);
-    for (group, changes) in groups {
+    for (group, changes) in in_turn(&changes.sorted(), &[needed]) {
         match family {
             Family::Groups => {
                 if let Some(state) = &changes.acceptor_state {

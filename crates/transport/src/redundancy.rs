@@ -101,10 +101,12 @@ impl<M> Default for Merge<M> {
 
 impl<M> Merge<M> {
     /// Takes the message that had so many before it. It can be early if the stream has changed its connection.
+    #[inline]
     pub fn add_original(&mut self, number: u64, message: M) {
-        if number <= self.delivered {
-            self.take(number, [message]);
-        } else {
+        if number == self.delivered {
+            self.due.push(message);
+            self.delivered += 1;
+        } else if number > self.delivered {
             self.early.insert(number, vec![message]);
         }
     }

@@ -53,6 +53,8 @@ struct State {
     last_ticket: u64,
     /// The jobs that could not be done from memory.
     jobs: Vec<Job>,
+    /// An empty list, which takes turns with the host's.
+    spare_jobs: Vec<Job>,
     /// How many shards have been deleted.
     deletions: u32,
     /// What that has been after each shard's last deletion.
@@ -114,6 +116,7 @@ impl Driver {
             waiting: FxHashMap::default(),
             last_ticket: 0,
             jobs: Vec::new(),
+            spare_jobs: Vec::new(),
             deletions: 0,
             deleted: FxHashMap::default(),
             stops: [0; 256],
@@ -294,7 +297,7 @@ impl Driver {
     pub(crate) fn receive(&self, session: &Arc<Session>, messages: std::vec::Drain<Message>) {
         self.step(|state, now| {
             if state.sessions.get(&session.peer).is_some_and(|live| Arc::ptr_eq(live, session)) {
-                state.host.prefetch_for(first_few(messages.as_slice()));
+                state.host.prefetch_for(session.peer, first_few(messages.as_slice()));
                 messages.for_each(|message| state.host.receive(now, session.peer, message));
             }
         });
@@ -481,9 +484,10 @@ impl Driver {
     /// Does the host's jobs on the spot if memory is enough for them, and keeps the others for a pool.
     fn run_cached_jobs(&self, state: &mut State) {
         while !state.host.output().jobs.is_empty() {
-            let jobs = std::mem::take(&mut state.host.output().jobs);
+            let mut jobs =
+                std::mem::replace(&mut state.host.output().jobs, std::mem::take(&mut state.spare_jobs));
             self.shared.store.cached().prefetch_for(first_few(&jobs));
-            for job in jobs.into_iter().filter(|_| !self.shared.failure.has_happened()) {
+            for job in jobs.drain(..).filter(|_| !self.shared.failure.has_happened()) {
                 if let Some(group) = job.long_apply_to()
                     && let Ok(view) = self.shared.store.view(group, Reach::Memory)
                 {
@@ -495,11 +499,15 @@ impl Driver {
                     Err(job) => state.jobs.push(job),
                 }
             }
+            jobs.shrink_to(FEW);
+            state.spare_jobs = jobs;
         }
     }
 }
 
-/// As much of a batch as the processor's cache can keep the groups of.
+/// The processor's cache can keep the groups of so many messages or jobs.
+const FEW: usize = 32;
+
 fn first_few<T>(batch: &[T]) -> &[T] {
-    &batch[..batch.len().min(32)]
+    &batch[..batch.len().min(FEW)]
 }

@@ -110,7 +110,7 @@ impl Call<'_> {
                 return self.read_at_home(errand, handle, shown.is_none(), Wanted::Query(query)).await;
             }
             (Step::Commit { .. } | Step::Check(_) | Step::Part | Step::Settle(_), Action::Commit(writes)) => {
-                return Box::pin(self.commit(writes, size)).await;
+                return self.commit(writes, size).await;
             }
             (Step::Settle(root), Action::Rollback) => {
                 if Box::pin(self.settle_at(errand, handle, root, 0)).await? == Outcome::Forgotten {

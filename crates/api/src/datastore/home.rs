@@ -172,7 +172,7 @@ impl home::Home for Home<'_> {
             }
             _ => Source::NewTransaction,
         };
-        self.call.send(group, commit, self.size + read_bytes, source).await.map_err(|error| {
+        Box::pin(self.call.send(group, commit, self.size + read_bytes, source)).await.map_err(|error| {
             let may_commit = error.may_take_effect();
             let error = match (self.way, may_commit) {
                 (Way::Direct(_), true) => errors::failed(error, errors::MAY_STILL_COMMIT),

@@ -357,7 +357,7 @@ impl Datastore {
         let began = is_timed.then(Instant::now);
         let reply = match call.caller.errand() {
             Some(errand) => Box::pin(call.run_errand(errand, action, size)).await,
-            None => call.answer(action, size).await,
+            None => Box::pin(call.answer(action, size)).await,
         }?;
         let reply = if method == Method::RunQuery { call.with_rest(reply)? } else { reply };
         Ok(if let Some(began) = began { read::timed(&reply, began.elapsed()) } else { reply })

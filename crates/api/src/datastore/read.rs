@@ -162,7 +162,7 @@ impl Call<'_> {
         let snapshot_use = snapshot.map_or(SnapshotUse::Keep, SnapshotUse::Reuse);
         let request = self.stamped(ReadRequest::new(group, how, snapshot_use, read));
         let (reply, taken) =
-            self.router.read(request, self.deadline).await.map_err(errors::failed_harmlessly)?;
+            Box::pin(self.router.read(request, self.deadline)).await.map_err(errors::failed_harmlessly)?;
         let taken = taken.filter(|_| snapshot.is_none());
         let mut has_spread = false;
         {

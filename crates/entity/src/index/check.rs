@@ -36,7 +36,8 @@ pub fn wrong_indexes<R: Rows>(rows: &R) -> Result<Vec<u32>, R::Error> {
 }
 
 /// Whether the index rows among the `changes` of an apply are those that its entities call for, and whether each index is `after`
-/// it what it was `before`, but for a wider profile, unless it has been given up.
+/// it what it was `before`, but for a wider profile, unless it has been given up. Indexes that are known not to have changed may be
+/// left out of `before`, from the end.
 pub fn have_followed<R: Rows>(
     rows: &R,
     before: &[GroupIndex],

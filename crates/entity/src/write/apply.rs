@@ -18,7 +18,7 @@ use super::commit::{Body, Proposal};
 use super::draft::Draft;
 use super::overlay::Overlay;
 use super::{Committed, Format, Outcome, Refusal, Window, deletions, outcome, packing};
-use crate::head::{Head, HeadSummary, UNWRITTEN};
+use crate::head::{Head, HeadSummary, UNWRITTEN, summary_beside};
 use crate::{Catalog, Changes, ReadSet, Rows, index, layout};
 
 /// What some entries do to a group.
@@ -45,11 +45,16 @@ impl Applied {
     /// Index rows are in no digest, since each replica has its own, so they are worked out again. Only executions read the other rows.
     pub fn is_intact<R: Rows>(&self, rows: &R) -> Result<bool, R::Error> {
         let Some(Some(head)) = self.changes.get(layout::HEAD) else { return Ok(self.changes.is_empty()) };
-        let (before, after) = (HeadSummary::load(rows)?, HeadSummary::decode(head)?);
+        // Few writes change what a head says of its indexes.
+        let (version_before, other_indexes) = match rows.get(layout::HEAD)? {
+            Some(before) => summary_beside(&before, head)?,
+            None => (UNWRITTEN, None),
+        };
+        let after = HeadSummary::decode(head)?;
         let entities = self.changes.iter().filter(|(row, _)| layout::is_entity(row));
         let hashes = entities.map(|(row, entity)| hash_of(row, entity.as_deref()));
-        Ok(hashes.fold(after.version.wrapping_sub(before.version), u64::wrapping_add) == self.digested
-            && index::have_followed(rows, &before.indexes, after.indexes, &self.changes)?)
+        Ok(hashes.fold(after.version.wrapping_sub(version_before), u64::wrapping_add) == self.digested
+            && index::have_followed(rows, &other_indexes.unwrap_or_default(), after.indexes, &self.changes)?)
     }
 }
 

@@ -240,11 +240,13 @@ impl Host {
         replica.is_some_and(|replica| Cx { env: &mut self.env, replica }.is_alone())
     }
 
-    /// [Prefetches](prefetch) the groups of messages that are about to be received. It changes nothing.
-    pub fn prefetch_for(&mut self, messages: &[Message]) {
+    /// [Prefetches](prefetch) the groups and the replicas of messages that are about to be received from `peer`. It changes nothing.
+    pub fn prefetch_for(&mut self, peer: NodeId, messages: &[Message]) {
         let Groups { busy, cache, .. } = &mut self.groups;
         let ids =
             messages.iter().filter_map(|it| if let Message::Group(id, _) = it { Some(id) } else { None });
+        let replicas = ids.clone().filter_map(|id| self.replicas.get(id.shard(self.env.settings.shards)));
+        replicas.for_each(|replica| replica.prefetch_for(peer.region));
         for id in ids.clone() {
             match busy.get(id) {
                 Some(busy) => prefetch(&*busy.group),

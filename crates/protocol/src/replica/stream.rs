@@ -8,6 +8,7 @@ use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
     Cursor, GroupId, Holder, Incarnation, Instant, NodeId, PerRegion, ReadStamp, RegionId, Scope, Slot,
+    prefetch,
 };
 
 /// What this replica has heard from one peer.
@@ -97,6 +98,15 @@ impl Stream {
 }
 
 impl Replica {
+    /// [Prefetches](prefetch) what every message about a group from that region looks at.
+    pub fn prefetch_for(&self, region: RegionId) {
+        self.streams.get(region.index()).into_iter().for_each(|stream| prefetch(&stream.source));
+        prefetch(&self.status);
+        prefetch(&self.marks);
+        prefetch(&self.marked_promises);
+        prefetch(&self.barriers);
+    }
+
     /// Decides, from the claims and the table, whose stream counts for each region.
     pub(super) fn choose_peers(&mut self, env: &Env) {
         self.remember_allowances(env);

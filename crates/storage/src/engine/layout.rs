@@ -106,7 +106,7 @@ impl Format {
 }
 
 /// One of a group's two places for rows. A transfer fills the spare one, and then the two swap.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Generation(bool);
 
 impl Generation {
@@ -125,7 +125,7 @@ impl Generation {
 }
 
 /// What a group's rows are the result of, and where they are. The head comes first, because scans read only that.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct State {
     pub head: Head,
     /// A running hash of every entry applied so far, which outlives the trimming of the log.
@@ -250,7 +250,8 @@ pub fn field<const N: usize>(key: &[u8], offset: usize) -> Result<[u8; N]> {
 
 /// The digest of a log once this entry has been added to it.
 pub fn chain_entry(log_digest: u64, entry: &Entry) -> u64 {
-    chain(log_digest, &encode(entry))
+    let encoded = postcard::to_io(entry, Vec::with_capacity(entry.size() + 128));
+    chain(log_digest, &encoded.expect("a vector takes any value"))
 }
 
 /// Extends a running hash.

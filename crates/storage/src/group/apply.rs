@@ -3,10 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use quorate_entity::{Catalog, Window};
 use quorate_protocol::{Advance, Advanced, Digest, Effort, Entry, GroupId, Head, Slot};
-use smallvec::SmallVec;
 
 use super::execution::{Execution, later_format};
 use super::lock::GroupLock;
@@ -102,7 +100,7 @@ pub fn replay(parts: &Parts, record: Applied, at: Position, entry: Option<Entry>
             }
             other => other,
         })?;
-    assert_eq!(decided.digests_before.len(), 1, "a long apply gets through its first entry");
+    assert_eq!(decided.entries.len(), 1, "a long apply gets through its first entry");
     let mut differs = false;
     decided.finish(parts, Class::Heavy, true, |_, state| {
         (state.pointers, state.last_entry) = (record.earlier.after(slot, at), record.entry);
@@ -118,21 +116,16 @@ pub fn replay(parts: &Parts, record: Applied, at: Position, entry: Option<Entry>
 /// What some entries do to a group, which stays locked until that is committed.
 struct Decided<'a> {
     lock: GroupLock<'a>,
-    /// Those that have been executed, each with the digest and the log's digest before it.
+    /// Those that have been executed.
     entries: &'a [Entry],
-    digests_before: SmallVec<[(Digest, u64); 1]>,
-    before: State,
     confirmed: Slot,
-    /// Its record has the new state, but for the pointers into the log.
-    write: GroupWrite,
-    outcomes: Vec<Option<Bytes>>,
-    needs_upkeep: bool,
+    /// The record in its write has the new state, but for the pointers into the log.
+    packed: Box<Packed>,
     window: Window,
     work: Duration,
 }
 
 /// What came of executing some entries.
-#[allow(clippy::large_enum_variant, reason = "the large one is the usual one")]
 enum Attempt<'a> {
     Decided(Decided<'a>),
     /// The first of them replaces so much that the earlier rows have to be written ahead.
@@ -176,7 +169,7 @@ fn decide<'a>(parts: &'a Parts, advance: &'a Advance, effort: Effort, reach: Rea
     let (group, may_block) = (advance.group, reach != Reach::Memory);
     let (lock, view, catalog) =
         GroupLock::acquire(parts, group, reach, may_block, |memory| Ok(memory.catalog.clone()))?;
-    let before = view.record().state;
+    let before = &view.record().state;
     if before.head.applied.0.checked_add(advance.entries.len() as u64) != Some(advance.head.applied.0) {
         return Err(Error::Refused(format!(
             "{} entries do not lead from slot {} of group {group} to slot {}",
@@ -193,8 +186,7 @@ fn decide<'a>(parts: &'a Parts, advance: &'a Advance, effort: Effort, reach: Rea
         let Ok(packed) = add_step(&rows, advance, foreseen.packed, Effort::Quick)? else {
             unreachable!("a quick apply has no excess")
         };
-        let decided = Decided::new(lock, advance, before, packed, Window::default());
-        return Ok(Attempt::Decided(Decided { work: decided.work + foreseen.work, ..decided }));
+        return Ok(Attempt::Decided(Decided::new(lock, advance, packed, Window::default(), foreseen.work)));
     }
     let window = parts.memory_of(group).windows.take(group, before.digest, may_block)?;
     execute(lock, &view, advance, effort, &catalog, window)
@@ -211,7 +203,7 @@ pub fn make_up_for(lock: GroupLock<'_>, view: &View, catalog: &Catalog, entry: E
         forecasts: Vec::new(),
         attested: None,
     };
-    let Decided { lock, write, work, .. } =
+    let Decided { lock, packed, work, .. } =
         match execute(lock, view, &advance, Effort::Long, catalog, Window::default())? {
             Attempt::Decided(decided) => decided,
             // The caller comes back for the next piece.
@@ -221,11 +213,17 @@ pub fn make_up_for(lock: GroupLock<'_>, view: &View, catalog: &Catalog, entry: E
                 return lock.commit(write, (Class::Heavy, Duration::ZERO), false, |_, _| {});
             }
         };
-    lock.commit(GroupWrite { is_beneath_mark: true, ..write }, (Class::Heavy, work), false, |_, record| {
-        // The log's records of these slots have no digests, as if the state had been installed.
-        let state = &mut record.expect("an apply changes the record").state;
-        (state.installed, state.pointers, state.last_entry) = (head.applied, <_>::default(), <_>::default());
-    })
+    lock.commit(
+        GroupWrite { is_beneath_mark: true, ..packed.write },
+        (Class::Heavy, work),
+        false,
+        |_, record| {
+            // The log's records of these slots have no digests, as if the state had been installed.
+            let state = &mut record.expect("an apply changes the record").state;
+            (state.installed, state.pointers, state.last_entry) =
+                (head.applied, <_>::default(), <_>::default());
+        },
+    )
 }
 
 fn execute<'a>(
@@ -248,7 +246,9 @@ fn execute<'a>(
         };
         let count = execution.count();
         match add_step(&rows, advance, Packed::of(execution, &rows, view.record())?, effort)? {
-            Ok(packed) => return Ok(Attempt::Decided(Decided::new(lock, advance, before, packed, window))),
+            Ok(packed) => {
+                return Ok(Attempt::Decided(Decided::new(lock, advance, packed, window, Duration::ZERO)));
+            }
             Err(excess) if count == 1 => return Ok(Attempt::Deferred(lock, excess)),
             Err(_) => (offered, window) = (&offered[..count / 2], Window::default()),
         }
@@ -260,9 +260,9 @@ fn execute<'a>(
 fn add_step(
     rows: &Reading,
     advance: &Advance,
-    packed: Packed,
+    mut packed: Box<Packed>,
     effort: Effort,
-) -> Result<std::result::Result<Packed, Excess>> {
+) -> Result<std::result::Result<Box<Packed>, Excess>> {
     let (record, keys) = (rows.view.record(), packed.write.keys());
     let (entries, mut excess) = (&advance.entries[..packed.digests_before.len()], None);
     if record.state.is_damaged || entries.is_empty() {
@@ -284,7 +284,11 @@ fn add_step(
     let Some((write, steps)) = made.filter(|_| keys.is_sound()) else {
         return excess.map(Err).ok_or_else(seal::broken);
     };
-    Ok(Ok(Packed { write: write.unwrap_or(packed.write).with_steps(steps), ..packed }))
+    if let Some(write) = write {
+        packed.write = write;
+    }
+    packed.write.set_steps(steps);
+    Ok(Ok(packed))
 }
 
 /// Begins the log of a damaged group that is being restored with the entries of the slots that end at its head.
@@ -312,24 +316,22 @@ pub fn log_passed_entries(parts: &Parts, group: GroupId, state: &mut State, entr
 }
 
 impl<'a> Decided<'a> {
+    /// `foreseen` is the work that was done before the group was locked.
     fn new(
         lock: GroupLock<'a>,
         advance: &'a Advance,
-        before: State,
-        Packed { mut write, outcomes, needs_upkeep, digests_before, after }: Packed,
+        mut packed: Box<Packed>,
         window: Window,
+        foreseen: Duration,
     ) -> Decided<'a> {
-        write.record.iter_mut().for_each(|record| record.state = after);
+        let Packed { write, digests_before, after, .. } = &mut *packed;
+        write.record.iter_mut().for_each(|record| record.state = *after);
         Decided {
-            work: lock.held_for(),
+            work: lock.held_for() + foreseen,
             lock,
             entries: &advance.entries[..digests_before.len()],
-            digests_before,
-            before,
             confirmed: advance.confirmed_with(after.head.applied, after.digest),
-            write,
-            outcomes,
-            needs_upkeep,
+            packed,
             window,
         }
     }
@@ -337,7 +339,8 @@ impl<'a> Decided<'a> {
     /// Logs the entries and makes their changes visible. Also returns whether any entry's bytes had to be logged.
     fn commit(self, parts: &Parts, class: Class, is_in_use: bool) -> Result<(Advanced, bool)> {
         let (partition, group, entries) = (self.lock.partition, self.lock.group, self.entries);
-        let (first, digests_before) = (self.before.head.applied.next(), self.digests_before.clone());
+        let first = Slot(self.packed.after.head.applied.next().0 - entries.len() as u64);
+        let digests_before = self.packed.digests_before.clone();
         let (mut records, confirmed) = (Vec::with_capacity(2 * entries.len()), self.confirmed);
         let advanced = self.finish(parts, class, is_in_use, |memory, state| {
             for (index, (slot, entry)) in (first.0..).map(Slot).zip(entries).enumerate() {
@@ -383,38 +386,37 @@ impl<'a> Decided<'a> {
         is_in_use: bool,
         point: impl FnOnce(&mut Memory, &mut State),
     ) -> Result<Advanced> {
-        let Decided { lock, entries, digests_before, before, write, outcomes, window, work, .. } = self;
-        let (group, mut after, mut displaced) = (lock.group, before, None);
+        let Decided { lock, entries, packed, window, work, .. } = self;
+        let Packed {
+            write,
+            outcomes,
+            needs_upkeep,
+            digests_before,
+            after: State { head, digest, is_damaged, .. },
+        } = *packed;
+        let (group, mut displaced) = (lock.group, None);
         let window = Some(window).filter(Window::is_worth_keeping);
         if digests_before.is_empty() {
-            displaced =
-                window.and_then(|window| parts.memory_of(group).windows.keep(group, before.digest, window));
+            displaced = window.and_then(|window| parts.memory_of(group).windows.keep(group, digest, window));
         } else {
             lock.commit(write, (class, work), is_in_use, |memory, record| {
                 let state = &mut record.expect("an apply changes the record").state;
                 point(memory, state);
-                after = *state;
                 let changes = memory.active.touch(memory.shard_of(group), group);
                 changes.slots += digests_before.len() as u64;
                 changes.note_project(entries);
-                displaced = window.and_then(|window| memory.windows.keep(group, after.digest, window));
+                displaced = window.and_then(|window| memory.windows.keep(group, digest, window));
                 if let Some(mut cached) = memory.cache.peek_mut(&group) {
                     cached.note_digests(digests_before.iter().map(|&(digest, _)| digest));
                 }
             })?;
         }
         drop(displaced);
-        if self.needs_upkeep {
+        if needs_upkeep {
             parts.indexer.want(parts, group, None);
         }
         let digests_before = digests_before.into_iter().map(|(digest, _)| digest).collect();
-        Ok(Advanced {
-            head: after.head,
-            digest: after.digest,
-            digests_before,
-            outcomes,
-            is_damaged: after.is_damaged,
-        })
+        Ok(Advanced { head, digest, digests_before, outcomes, is_damaged })
     }
 }
 

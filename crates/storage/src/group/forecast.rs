@@ -47,7 +47,7 @@ impl Drop for Kept {
 
 /// An execution that waits for its apply.
 pub struct Foreseen {
-    pub packed: Packed,
+    pub packed: Box<Packed>,
     pub fetched: Fetched,
     pub work: Duration,
     base: Base,
@@ -89,11 +89,10 @@ fn kept(forecast: &Forecast) -> Option<&Mutex<Option<Foreseen>>> {
     forecast.result.downcast_ref::<Kept>().map(|kept| &kept.foreseen)
 }
 
-/// Prefetches the rows of a result, which its apply checks.
-pub fn prefetch(forecast: &Forecast) {
+/// Lets `look` see what a forecast holds, in order to prefetch it.
+pub fn peek(forecast: &Forecast, look: impl FnOnce(&Packed)) {
     if let Some(Some(Foreseen { packed, .. })) = kept(forecast).and_then(Mutex::try_lock).as_deref() {
-        packed.write.revised().prefetch();
-        packed.write.edits().prefetch();
+        look(packed);
     }
 }
 
@@ -103,7 +102,8 @@ pub fn forecast(parts: &Parts, outlook: &Outlook, reach: Reach) -> Result<Vec<Fo
     if !may_block && outlook.entries.iter().map(Entry::size).sum::<usize>() > MAX_INLINE_BYTES {
         return Err(Error::WouldBlock);
     }
-    match View::new(parts, outlook.group, reach).and_then(|view| foresee(parts, &view, outlook, may_block)) {
+    let view = View::new(parts, outlook.group, reach);
+    match view.as_ref().map_err(Error::clone).and_then(|view| foresee(parts, view, outlook, may_block)) {
         // The apply finds that out for itself, and marks the group.
         Err(Error::GroupDamaged(_)) => Ok(Vec::new()),
         forecasts => forecasts,
@@ -180,7 +180,7 @@ pub fn take(forecasts: &[Forecast], view: &View, catalog: &Arc<Catalog>) -> Resu
     };
     let (mut later, mut head_row) = (Vec::new(), base.head_row);
     for next in forecasts[1..].iter().map_while(kept) {
-        let Packed { write, after, .. } = later.last().unwrap_or(&all.packed);
+        let Packed { write, after, .. } = later.last().unwrap_or(&*all.packed);
         head_row = write.get(HEAD_ROW)?.or(head_row);
         let continues = |next: &mut Foreseen| {
             all.work + next.work < MAX_WORK
@@ -189,12 +189,12 @@ pub fn take(forecasts: &[Forecast], view: &View, catalog: &Arc<Catalog>) -> Resu
                 && next.is_sound()
         };
         let Some(next) = next.lock().take_if(continues) else { break };
-        later.push(next.packed);
+        later.push(*next.packed);
         all.fetched.append(next.fetched);
         all.work += next.work;
     }
     if !later.is_empty() || all.packed_for != packing_of(view.record()) {
-        all.packed = all.packed.join(later, view.record())?;
+        all.packed.join(later, view.record())?;
         view.check_record()?;
     }
     // The rest of the state says where this copy is kept, and that may have changed.
@@ -209,9 +209,9 @@ impl Foreseen {
     }
 
     fn bytes(&self) -> u64 {
-        let Packed { write, outcomes, .. } = &self.packed;
+        let Packed { write, outcomes, .. } = &*self.packed;
         let outcomes: usize = outcomes.iter().flatten().map(Bytes::len).sum();
-        let own = size_of::<Kept>() + self.fetched.bytes + outcomes;
+        let own = size_of::<Kept>() + size_of::<Packed>() + self.fetched.bytes + outcomes;
         (own + write.revised().size() + write.keys().bytes()) as u64 + write.edits().bytes()
     }
 }

@@ -6,7 +6,7 @@ pub mod execution;
 pub mod forecast;
 pub mod load;
 pub mod lock;
-mod packed;
+pub mod packed;
 pub mod reading;
 pub mod record;
 pub mod scan;

@@ -13,7 +13,7 @@ use super::write::GroupWrite;
 use crate::engine::layout::State;
 use crate::{Error, Result};
 
-/// What some entries do to a group.
+/// What some entries do to a group. It is large and passes through many hands, so it stays in the box that it is made in.
 pub struct Packed {
     /// It has no steps yet.
     pub write: GroupWrite,
@@ -26,9 +26,13 @@ pub struct Packed {
 
 impl Packed {
     /// Packs an execution on these `rows`, of a group that has this record.
-    pub fn of(execution: Execution, rows: &impl Rows<Error = Error>, record: &GroupRecord) -> Result<Packed> {
+    pub fn of(
+        execution: Execution,
+        rows: &impl Rows<Error = Error>,
+        record: &GroupRecord,
+    ) -> Result<Box<Packed>> {
         let Execution { applied, digests_before, after } = execution;
-        let write = match applied.changes.is_empty() {
+        let mut write = match applied.changes.is_empty() {
             true => GroupWrite::unchanged(record),
             false => seal::twice(|| Ok(GroupWrite::revising(record, &applied.changes)))?,
         };
@@ -36,18 +40,25 @@ impl Packed {
         if !(record.state.is_damaged || applied.is_intact(rows)? && record.is_sound()) {
             return Err(seal::broken());
         }
-        Ok(Packed {
-            write: write.with_steps(RecentSteps::default()),
+        write.set_steps(RecentSteps::default());
+        Ok(Box::new(Packed {
+            write,
             outcomes: applied.outcomes,
             needs_upkeep: applied.needs_upkeep,
             digests_before,
             after,
-        })
+        }))
     }
 
-    /// This and what the next entries do, as one change to a group that has this record.
-    pub fn join(mut self, later: Vec<Packed>, record: &GroupRecord) -> Result<Packed> {
-        let writes = Vec::from_iter([&self].into_iter().chain(&later).map(|it| &it.write));
+    /// Prefetches its rows, which an apply checks.
+    pub fn prefetch_rows(&self) {
+        self.write.revised().prefetch();
+        self.write.edits().prefetch();
+    }
+
+    /// Adds what the next entries do, and makes it all one change to a group that has this record.
+    pub fn join(&mut self, later: Vec<Packed>, record: &GroupRecord) -> Result<()> {
+        let writes = Vec::from_iter([&*self].into_iter().chain(&later).map(|it| &it.write));
         self.write = seal::twice(|| repack(record, &writes, Changes::new()))?;
         for later in later {
             if !later.write.keys().is_empty() {
@@ -57,7 +68,7 @@ impl Packed {
             self.digests_before.extend(later.digests_before);
             self.after = later.after;
         }
-        Ok(self)
+        Ok(())
     }
 }
 

@@ -153,7 +153,13 @@ impl GroupRecord {
 
     /// One of those rows.
     pub fn get(&self, key: &[u8]) -> Option<Bytes> {
-        self.rows().find(|&(own, _)| own == key).map(|(_, value)| self.pairs.slice_ref(value))
+        self.peek(key).map(|value| self.pairs.slice_ref(value))
+    }
+
+    /// The same, where it lies.
+    pub fn peek(&self, key: &[u8]) -> Option<&[u8]> {
+        // Most keys differ in their first bytes, and then no function is called to compare them.
+        self.rows().find(|&(own, _)| own.first() == key.first() && own == key).map(|(_, value)| value)
     }
 
     /// A span that holds the key of every overflow row. It is empty if the group never had one.
@@ -263,9 +269,7 @@ impl GroupRecord {
 
 impl Hash for GroupRecord {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        let mut state = [0; 2 * size_of::<State>()];
-        hasher.write(postcard::to_slice(&self.state, &mut state).expect("a state is small"));
-        (self.checksum, &self.steps).hash(hasher);
+        (&self.state, self.checksum, &self.steps).hash(hasher);
     }
 }
 

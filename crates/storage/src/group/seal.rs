@@ -6,9 +6,10 @@
 //!
 //! A checksum says nothing of a bit that has flipped before it was taken. So whatever is made from other rows is [made twice](twice).
 
-use std::hash::{BuildHasher, BuildHasherDefault, Hash};
+use std::hash::{BuildHasher, Hash};
 
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_64_with_seed};
+use rustc_hash::FxBuildHasher;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{Error, Result};
 
@@ -28,13 +29,16 @@ pub fn open<'a>(key: &[u8], sealed: &'a [u8]) -> Option<&'a [u8]> {
 
 /// What `make` returns twice in a row. It must work from what has a checksum, and return what has one. A bit that flips in
 /// between spoils only one attempt, and with it two comparisons.
+///
+/// Attempts are compared by a hash of their checksums and a few numbers. A quick hash is enough, since it shows any change to one of those.
 pub fn twice<T: Hash>(mut make: impl FnMut() -> Result<T>) -> Result<T> {
     let mut last = None;
     for _ in 0..4 {
-        let made = make()?;
-        let hash = BuildHasherDefault::<Xxh3Default>::default().hash_one(&made);
+        let made = make();
+        let Ok(value) = &made else { return made };
+        let hash = FxBuildHasher.hash_one(value);
         if last.replace(hash) == Some(hash) {
-            return Ok(made);
+            return made;
         }
     }
     Err(broken())

@@ -413,7 +413,7 @@ pub fn may_be_cleared(record: &GroupRecord, confirmed: Confirmed) -> bool {
 }
 
 pub(super) fn may_have_chunks(record: &GroupRecord) -> bool {
-    record.get(UNDO_ROW).map_or_else(|| record.may_overflow(UNDO_ROW), |queue| !queue.is_empty())
+    record.peek(UNDO_ROW).map_or_else(|| record.may_overflow(UNDO_ROW), |queue| !queue.is_empty())
 }
 
 /// Deletes some of a group's steps, if its state is the confirmed one. Returns whether more may be left. It never waits for the

@@ -59,12 +59,17 @@ pub(crate) enum Captured {
 impl Memory {
     /// Captures a group as it is now. It does no I/O.
     pub(crate) fn capture(&self, group: GroupId, use_cache: bool) -> Captured {
-        // A cached record that has failed its check may still be sound in the tables.
-        let cached = use_cache.then(|| self.cache.get(&group)).flatten().map(|cached| &cached.record);
-        cached.into_iter().for_each(GroupRecord::prefetch);
-        let record =
-            cached.filter(|record| record.is_sound()).cloned().or_else(|| self.changed_record(group));
-        self.capture_with(group, record)
+        match use_cache.then(|| self.cached_record(group)).flatten() {
+            Some(record) => Captured::Warm(self.view_of(group, record, Reach::Memory)),
+            None => self.capture_with(group, self.changed_record(group)),
+        }
+    }
+
+    /// A group's record, if the cache has it and it passes its check. One that fails may still be sound in the tables.
+    fn cached_record(&self, group: GroupId) -> Option<&GroupRecord> {
+        let record = &self.cache.get(&group)?.record;
+        record.prefetch();
+        record.is_sound().then_some(record)
     }
 
     /// Captures what a group's mark of damage hides: the group as it was when the mark was set.
@@ -74,18 +79,16 @@ impl Memory {
 
     pub(crate) fn capture_with(&self, group: GroupId, record: Option<GroupRecord>) -> Captured {
         let Some(record) = record else { return Captured::Cold(group, self.tables.clone()) };
+        Captured::Warm(self.view_of(group, &record, Reach::Memory))
+    }
+
+    #[inline]
+    fn view_of(&self, group: GroupId, record: &GroupRecord, reach: Reach) -> View {
         let overflow = (!record.overflow().is_empty()).then(|| Overflow {
             changed: self.changed_rows(group, record.state.generation),
             tables: self.tables.clone(),
         });
-        Captured::Warm(View {
-            group,
-            record,
-            overflow,
-            reach: Reach::Memory,
-            taken_back: None,
-            is_only_for_reading: false,
-        })
+        View { group, record: record.clone(), overflow, reach, taken_back: None, is_only_for_reading: false }
     }
 }
 
@@ -123,7 +126,12 @@ impl View {
     pub(crate) fn new(parts: &Parts, group: GroupId, reach: Reach) -> Result<View> {
         // A sweep is to see what the disk holds, and to leave the cache as it is.
         let use_cache = reach != Reach::Sweep;
-        let captured = parts.memory_of(group).capture(group, use_cache);
+        let memory = parts.memory_of(group);
+        let captured = match use_cache.then(|| memory.cached_record(group)).flatten() {
+            Some(record) if !record.state.is_damaged => return Ok(memory.view_of(group, record, reach)),
+            _ => memory.capture(group, use_cache),
+        };
+        drop(memory);
         let read_from = match &captured {
             Captured::Cold(_, tables) if use_cache => Some(tables.clone()),
             _ => None,

@@ -42,8 +42,13 @@ impl GroupWrite {
 
     /// The same write, after which the record has these steps.
     pub(super) fn with_steps(mut self, steps: RecentSteps) -> GroupWrite {
-        self.record.as_mut().expect("only a write with a record changes its steps").steps = steps;
+        self.set_steps(steps);
         self
+    }
+
+    /// The same in place.
+    pub(super) fn set_steps(&mut self, steps: RecentSteps) {
+        self.record.as_mut().expect("only a write with a record changes its steps").steps = steps;
     }
 
     /// The write that leaves the rows of this record as they are, with the checksum that they have.

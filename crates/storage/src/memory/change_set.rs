@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quorate_entity::global::Realm;
-use quorate_protocol::{AcceptorState, GroupId, Shard};
+use quorate_protocol::{AcceptorState, GroupId, Shard, prefetch};
 use rustc_hash::FxHashMap;
 
 use super::changed_rows::ChangedRows;
@@ -40,6 +40,44 @@ pub struct ShardChanges {
     pub is_cleared: bool,
     /// They are boxed, because these tables grow anew after each cut.
     pub groups: FxHashMap<GroupId, Box<GroupChanges>>,
+}
+
+impl ShardChanges {
+    /// Its groups, in the order of their ids.
+    pub fn sorted(&self) -> Vec<(GroupId, &GroupChanges)> {
+        let mut groups = Vec::from_iter(self.groups.iter().map(|(group, changes)| (*group, &**changes)));
+        groups.sort_unstable_by_key(|(group, _)| u128::from_be_bytes(group.0));
+        groups
+    }
+}
+
+/// Goes through a list of groups, and [prefetches](prefetch) the changes of those that are to come. They were made seconds ago, and
+/// lie behind a chain of pointers, so each step follows the pointers that the step before has asked for. Of the `parts`, it
+/// prefetches the contents too.
+pub fn in_turn<'a>(
+    groups: &'a [(GroupId, &'a GroupChanges)],
+    parts: &'a [Part],
+) -> impl Iterator<Item = (GroupId, &'a GroupChanges)> {
+    groups.iter().enumerate().map(move |(place, &group)| {
+        let ahead = |steps: usize| groups.get(place + steps).map(|&(_, changes)| changes).into_iter();
+        ahead(4).for_each(prefetch);
+        if parts.contains(&Part::Rows) {
+            ahead(3).flat_map(|it| &it.rows).for_each(ChangedRows::prefetch);
+            ahead(2).flat_map(|it| &it.rows).for_each(ChangedRows::prefetch_list);
+            ahead(1).flat_map(|it| &it.rows).for_each(ChangedRows::prefetch_rows);
+        }
+        if parts.contains(&Part::Record) {
+            ahead(2).flat_map(|it| &it.record).for_each(GroupRecord::prefetch);
+        }
+        group
+    })
+}
+
+/// A part of a group's changes that lies elsewhere in memory.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Part {
+    Record,
+    Rows,
 }
 
 /// One partition's changes.

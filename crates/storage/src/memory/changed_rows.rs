@@ -10,6 +10,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use quorate_entity::RowChange;
+use quorate_protocol::prefetch;
 
 use super::row::{self, Row};
 use crate::Result;
@@ -55,13 +56,9 @@ impl RowEdits {
         self.rows.iter().all(Row::is_sound)
     }
 
-    /// Prefetches the first few values.
+    /// Prefetches the first few.
     pub fn prefetch(&self) {
-        self.rows
-            .iter()
-            .take(SHORT_RUN)
-            .filter_map(|row| row.as_change().1)
-            .for_each(quorate_protocol::prefetch);
+        self.rows.iter().take(SHORT_RUN).for_each(Row::prefetch);
     }
 
     /// Whether they change nothing.
@@ -100,6 +97,7 @@ impl ChangedRows {
     pub fn after(&self, edits: &RowEdits) -> ChangedRows {
         let (mut rows, mut older) = (edits.rows.clone(), self.newest.as_ref().filter(|_| !edits.clear));
         let mut is_spoiled = self.is_spoiled && !edits.clear;
+        older.into_iter().for_each(|run| run.rows.iter().take(SHORT_RUN).for_each(|row| prefetch(row.key())));
         rows.sort_by(|one, other| one.key().cmp(other.key()));
         while let Some(run) = older.filter(|run| run.rows.len() <= SHORT_RUN.max(2 * rows.len())) {
             let mut merged = Vec::with_capacity(rows.len() + run.rows.len());
@@ -123,6 +121,21 @@ impl ChangedRows {
 
     fn chain(&self) -> impl Iterator<Item = &[Row]> {
         std::iter::successors(self.newest.as_deref(), |run| run.older.as_deref()).map(|run| &run.rows[..])
+    }
+
+    /// Prefetches the place of its newest run.
+    pub fn prefetch(&self) {
+        self.newest.as_deref().into_iter().for_each(prefetch);
+    }
+
+    /// Prefetches the list of that run's rows.
+    pub fn prefetch_list(&self) {
+        self.chain().take(1).for_each(prefetch);
+    }
+
+    /// Prefetches the first few of those rows.
+    pub fn prefetch_rows(&self) {
+        self.chain().take(1).flatten().take(SHORT_RUN).for_each(Row::prefetch);
     }
 
     /// Its runs, the newest first.

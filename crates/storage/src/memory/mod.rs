@@ -177,12 +177,15 @@ impl Memory {
         known.or_else(|| self.changed(group, |changes| changes.record.as_ref().map(&take)))
     }
 
-    /// [Prefetches](prefetch) the records of these groups, and the places of their changes.
+    /// [Prefetches](prefetch) the records of these groups, their votes, and the places of their changes.
     pub fn prefetch(&self, groups: impl Iterator<Item = GroupId> + Clone) {
         let cached = groups.clone().filter_map(|group| self.cache.peek(&group));
         cached.clone().for_each(prefetch);
-        groups.filter_map(|group| self.active.find(self.shard_of(group), group).0).for_each(prefetch);
+        let changed = groups.clone().filter_map(|group| self.active.find(self.shard_of(group), group).0);
+        changed.clone().for_each(prefetch);
+        groups.filter_map(|group| self.metadata.votes.get(&group)?.first()).for_each(prefetch);
         cached.for_each(|cached| cached.record.prefetch());
+        changed.for_each(|changes| changes.rows.iter().for_each(ChangedRows::prefetch));
     }
 
     /// A group's acceptor state, unless that has to be read from the tables.

@@ -37,6 +37,11 @@ impl Row {
         Row::new(key, [key, sealed].concat().into())
     }
 
+    /// Prefetches its key and its value.
+    pub fn prefetch(&self) {
+        quorate_protocol::prefetch(&self.bytes[..]);
+    }
+
     /// Its key, unchecked.
     pub fn key(&self) -> &[u8] {
         self.bytes.get(..self.key_length).unwrap_or_default()

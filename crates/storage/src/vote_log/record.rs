@@ -15,7 +15,7 @@ pub const PREFIX_BYTES: usize = 12;
 
 /// A place in the log, in bytes since the store was created. Nothing is at zero, which stands for "nowhere".
 /// It is encoded with a fixed width, so the size of a record is known before its pointers are.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Position(#[serde(with = "postcard::fixint::le")] pub u64);
 
 impl Position {
@@ -30,7 +30,7 @@ pub const STRIDES: [u64; 4] = [1, 16, 256, 4096];
 
 /// The positions of some of a group's [`Applied`] records, one for each of the [`STRIDES`]. The log has no
 /// index: a group's state points to its newest records, and each of those points to older ones.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SkipPointers(pub [Position; STRIDES.len()]);
 
 impl SkipPointers {

@@ -19,9 +19,15 @@ struct Stream {
     has_news: bool,
 }
 
+fn check(message: &Message) -> io::Result<()> {
+    match is_spoiled(message) {
+        true => Err(io::Error::other("a transaction has changed on its way from the peer")),
+        false => Ok(()),
+    }
+}
+
 fn unless_spoiled(message: Message) -> io::Result<Message> {
-    let spoiled = || io::Error::other("a transaction has changed on its way from the peer");
-    Some(message).filter(|message| !is_spoiled(message)).ok_or_else(spoiled)
+    check(&message).map(|()| message)
 }
 
 /// Reads one connection of a link until it fails. All the messages that one read brings for a partition go to it together.
@@ -42,12 +48,13 @@ pub(super) async fn listen(
     loop {
         while let Some(frame) = inbox.pop_decoded()? {
             match frame {
-                Frame::Message(partition, message) => {
+                Frame::Message(partition, mut message) => {
                     // Otherwise its session has ended.
                     if let Some(Some(stream)) = streams.get_mut(partition.index()) {
-                        let is_plain = matches!(message, Message::Group(..));
-                        let message =
-                            unless_spoiled(if is_plain { message } else { validate(peer, message) })?;
+                        if !matches!(message, Message::Group(..)) {
+                            message = validate(peer, message);
+                        }
+                        check(&message)?;
                         stream.session.merge.lock().add_original(stream.next, message);
                         (stream.next, stream.has_news) = (stream.next.wrapping_add(1), true);
                     }
