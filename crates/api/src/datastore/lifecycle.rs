@@ -112,7 +112,7 @@ impl Call<'_> {
             Some(status) => status,
             None if handle.read_only => TxnStatus::Abandoned,
             None if matches!(handle.issuer, Issuer::Gateway { .. }) => return errors::of_another_gateway(),
-            None => match self.fate(handle, Patience::Brief).await {
+            None => match Box::pin(self.fate(handle, Patience::Brief)).await {
                 Ok(status) => status,
                 Err(failure) => {
                     let advice = "the node that held this transaction is out of reach, or no longer knows it, and no \

@@ -1,10 +1,11 @@
 //! Declaring, building, dropping and outgrowing indexes.
 
-use quorate_entity::{Catalog, IndexRequest, Read, pb};
+use quorate_entity::{Catalog, HEAD_ROW, IndexRequest, Read, ReadSet, Window, pb};
+use quorate_protocol::{Effort, Entry};
 
 use crate::build::*;
 use crate::cost::{BY_FOLDER, mailbox, message, newest};
-use crate::replica::{Replica, listing};
+use crate::replica::{Replica, listing, txn};
 
 fn scanned(replica: &Replica, query: &pb::Query) -> usize {
     replica.cost.take();
@@ -271,4 +272,20 @@ fn a_sum_may_use_an_index_that_lacks_some_entities_and_a_count_may_not() {
         (replica.aggregate(request).remove(0), replica.cost.take().scanned)
     };
     assert_eq!([0, 1].map(alone), [(int(2), 2), (int(5), 1)]);
+}
+
+#[test]
+fn a_flipped_bit_in_the_definition_of_an_index_shows_although_no_row_of_it_changes() {
+    let replica = mailbox(BY_FOLDER, 3);
+    let write = txn(1 << 40, ReadSet::default(), vec![upsert("User/ada/Note/1", &[])]);
+    let (entries, window) = ([Entry { txns: [write].into(), ..Entry::default() }], &mut Window::default());
+    let (slot, catalog) = (replica.applied.next(), &replica.catalog);
+    let mut applied = quorate_entity::apply(&replica, catalog, slot, &entries, Effort::Long, window).unwrap();
+    assert!(applied.is_intact(&replica.rows).unwrap());
+
+    let mut head = applied.changes[HEAD_ROW].clone().unwrap().to_vec();
+    let name = head.windows(6).position(|bytes| bytes == b"folder").unwrap();
+    head[name] ^= 1;
+    applied.changes.insert(HEAD_ROW.to_vec(), Some(head.into()));
+    assert!(!applied.is_intact(&replica.rows).unwrap());
 }
