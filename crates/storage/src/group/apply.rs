@@ -414,6 +414,7 @@ impl<'a> Decided<'a> {
         drop(displaced);
         if needs_upkeep {
             parts.indexer.want(parts, group, None);
+            parts.memory_of(group).note_unbuilt_index(group);
         }
         let digests_before = digests_before.into_iter().map(|(digest, _)| digest).collect();
         Ok(Advanced { head, digest, digests_before, outcomes, is_damaged })
