@@ -115,7 +115,7 @@ test-rust: setup-lint build
 	cargo nextest run $(PRODUCT) -E '($(ABOUT_DISKS)) - binary(crash)'
 	$(IN_MEMORY) cargo nextest run $(PRODUCT) -E 'not ($(ABOUT_DISKS))'
 	cargo test $(PRODUCT) --doc
-	unshare --map-root-user --mount cargo test $(PRODUCT) --test cluster -- --ignored a_disk_fills counter_dir_is_full a_second_mount
+	unshare --map-root-user --mount cargo test $(PRODUCT) --test cluster -- --ignored a_disk_fills counter_dir_is_full a_second_mount clients_fill_every_disk
 
 # These share out the cores among themselves, so they need to be in one process.
 test-crashes:

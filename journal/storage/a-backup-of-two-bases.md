@@ -26,6 +26,13 @@ Only one of its two shards is written, and the other is never copied again. A sh
 - **Readers read up to eight times as many indexes.** That is 60,000 requests, 32 at a time, for a restore of one group and for a node that takes over the writing of a shard. At 30 ms each it is a minute. It was not measured against S3.
 - **A restore would have held eight times as much.** It keeps every listing, and one block of each increment. For a shard of the customer's that came to 7 GB, by estimate. So blocks of entries now end at 32 KB, and a shard of over 16,384 files is read in slices of its keys, each of which reads the indexes again.
 
+## Can the margin of a day come back?
+
+Not with bases that are copied from the store. With a base every *P* and a retention of *R*, a deleted entity stays for up to *R* + *P*, and the backup holds *R*/*P* + 1 bases. A day needs eight of them. Even *R*/2 needs three and the entries, so it misses the limit of three and gains only half a week. We left the rule as it is.
+
+One design has both. Each day the backup's writer would move the *oldest* base forward to the horizon, by executing a day's entries on it, and then delete the old one. That holds one base and a week of entries, and one shard twice.
+But it reads and writes the whole backup daily, it needs bases that are not part of the numbered chain, and it replaces a copy that a confirmed replica made with one that a single execution made. It was not built.
+
 ## zstd
 
 Blocks have zstd at level 3 once the cluster is at version 14. By itself that takes over a quarter off a base of made-up text, as a test asserts. A block says by itself how it is compressed, because no seal covers the format's byte. That byte is 2 all the same, so that an older release says "from a newer release", and not "damaged".

@@ -44,4 +44,4 @@ It also takes a checkpoint every 5 s, and sweeps without a pause while any table
 
 | A third is kept free, and a compaction takes a thirty-second of the disk | 383 MB, and 327 beside a dark region | Writes resumed within 21 s. One node of five still ran out, where all five had. The run with the dark region ended at the refusal, since the test asks for 350 MB |
 
-These are single runs on four cores of a busy machine. Both tests still fail ([bug 5880](../bugs/bug-5880-a-compaction-uses-up-a-small-disk.md)), so `make test` does not run them.
+These are single runs on four cores of a busy machine. Both tests failed until [bug 5880](../bugs/bug-5880-a-compaction-uses-up-a-small-disk.md) was traced.

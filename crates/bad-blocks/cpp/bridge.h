@@ -29,13 +29,14 @@ struct TableFacts {
 struct Watcher;
 // The same for the function that lets a thread rest, and `quorate_release_rest`.
 struct Rest;
+// How a job goes on after a rest. `src/lib.rs` describes each.
+enum class Course : uint8_t { kUsual, kUrgent, kGiveUp };
 
 extern "C" {
 bool quorate_may_skip(const Watcher* watcher, uint64_t table, Bytes after, Bytes before, bool is_read_error);
 bool quorate_survives(const Watcher* watcher, Bytes failure);
 void quorate_release_watcher(const Watcher* watcher);
-// Returns whether that kind of job is so far behind that it must not give way to other threads.
-bool quorate_rest(const Rest* rest, bool is_flush);
+Course quorate_rest(const Rest* rest, bool is_flush, bool is_stalled);
 void quorate_release_rest(const Rest* rest);
 void quorate_copy_manifest(Bytes folder);
 // Reads for this thread's check of the disk. It shortens `length` at the end of the file, and gives a `failure`, which is

@@ -91,8 +91,11 @@ void quorate_drop_cached_blocks(DB** db) {
   if (table_options && table_options->block_cache) table_options->block_cache->EraseUnRefEntries();
 }
 
-bool quorate_rewrite_table(DB** db, ColumnFamilyHandle** family, Bytes name, int level, void* failure) {
-  return Report((*db)->CompactFiles(CompactionOptions(), *family, {name.slice().ToString()}, level), failure);
+bool quorate_rewrite_table(DB** db, ColumnFamilyHandle** family, Bytes name, int level, uint64_t piece_bytes,
+                           void* failure) {
+  CompactionOptions options;
+  options.output_file_size_limit = piece_bytes;
+  return Report((*db)->CompactFiles(options, *family, {name.slice().ToString()}, level), failure);
 }
 
 bool quorate_verify_table(Bytes path, bool is_direct, void* failure) {

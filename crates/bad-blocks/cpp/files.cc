@@ -1,6 +1,6 @@
-// The ordinary file system, with five changes: nothing is deleted from a folder whose state is in doubt, each manifest gets
-// a copy, only a limited number of tables and blob files are open at once, a read can decline to wait (`at_once.h`), and a
-// check of the disk reads past the kernel's cache (`check.h`).
+// The ordinary file system, with six changes: nothing is deleted from a folder whose state is in doubt, each manifest gets
+// a copy, only a limited number of tables and blob files are open at once, a read can decline to wait (`at_once.h`), a
+// check of the disk reads past the kernel's cache (`check.h`), and a compaction can be made to give up (`room.h`).
 
 #include <sys/resource.h>
 #include <sys/uio.h>
@@ -23,6 +23,7 @@
 #include "rocksdb/env.h"
 #include "rocksdb/file_system.h"
 #include "rocksdb/options.h"
+#include "room.h"
 
 using namespace rocksdb;
 
@@ -49,6 +50,8 @@ class Doubts {
 };
 
 std::string FolderOf(const std::string& path) { return path.substr(0, path.rfind('/')); }
+
+bool IsData(const std::string& path) { return path.ends_with(".blob") || path.ends_with(".sst"); }
 
 class WatchedFolder : public FSDirectoryWrapper {
  public:
@@ -254,6 +257,21 @@ class ReopenedFile : public FSRandomAccessFile {
   mutable OpenFiles::Slot slot_;
 };
 
+// A new table or blob file.
+class OutputFile : public FSWritableFileOwnerWrapper {
+ public:
+  using FSWritableFileOwnerWrapper::Append;
+  using FSWritableFileOwnerWrapper::FSWritableFileOwnerWrapper;
+
+  IOStatus Append(const Slice& data, const IOOptions& options, IODebugContext* debug) override {
+    // RocksDB would take `NoSpace` for a reason to stop all writes. `src/lib.rs` has this text too.
+    if (must_give_room_back && options.io_activity == Env::IOActivity::kCompaction) {
+      return IOStatus::IOError("a compaction has given its room back");
+    }
+    return target()->Append(data, options, debug);
+  }
+};
+
 class GuardedFiles : public FileSystemWrapper {
  public:
   GuardedFiles() : FileSystemWrapper(FileSystem::Default()) {}
@@ -279,9 +297,16 @@ class GuardedFiles : public FileSystemWrapper {
     return doubts_.Has(FolderOf(path)) ? IOStatus::OK() : target()->DeleteFile(path, options, debug);
   }
 
+  IOStatus NewWritableFile(const std::string& path, const FileOptions& options, std::unique_ptr<FSWritableFile>* file,
+                           IODebugContext* debug) override {
+    IOStatus status = target()->NewWritableFile(path, options, file, debug);
+    if (status.ok() && IsData(path)) *file = std::make_unique<OutputFile>(std::move(*file));
+    return status;
+  }
+
   IOStatus NewRandomAccessFile(const std::string& path, const FileOptions& options,
                                std::unique_ptr<FSRandomAccessFile>* file, IODebugContext* debug) override {
-    if (!(path.ends_with(".blob") || path.ends_with(".sst")) || options.use_direct_reads || options.use_mmap_reads) {
+    if (!IsData(path) || options.use_direct_reads || options.use_mmap_reads) {
       return target()->NewRandomAccessFile(path, options, file, debug);
     }
     auto reopened = std::make_unique<ReopenedFile>(*target(), open_, path, options);

@@ -12,6 +12,7 @@
 #include "bridge.h"
 #include "rocksdb/options.h"
 #include "rocksdb/rate_limiter.h"
+#include "room.h"
 
 using namespace rocksdb;
 
@@ -42,7 +43,10 @@ class Resting : public RateLimiter {
   using RateLimiter::Request;
   // The priority is `IO_USER` while writes are stalled.
   void Request(int64_t, Env::IOPriority priority, Statistics*) override {
-    GiveWay(priority != Env::IO_USER && !quorate_rest(rest_.get(), priority == Env::IO_HIGH));
+    const bool is_stalled = priority == Env::IO_USER;
+    const Course course = quorate_rest(rest_.get(), priority == Env::IO_HIGH, is_stalled);
+    must_give_room_back = course == Course::kGiveUp;
+    GiveWay(!is_stalled && course == Course::kUsual);
   }
 
   int64_t GetSingleBurstBytes() const override { return kBytesBetweenRests; }

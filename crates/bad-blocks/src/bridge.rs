@@ -10,9 +10,9 @@ use std::sync::Arc;
 use librocksdb_sys::{rocksdb_column_family_handle_t, rocksdb_options_t, rocksdb_t};
 use rocksdb::{AsColumnFamilyRef, AsRawPtr, Cache, ColumnFamily, DB, LiveFile, Options};
 
-use crate::{Gap, Job, Table, Watcher};
+use crate::{Course, Gap, Job, Table, Watcher};
 
-type Rest = Box<dyn Fn(Job) -> bool + Send + Sync>;
+type Rest = Box<dyn Fn(Job, bool) -> Course + Send + Sync>;
 
 #[repr(C)]
 #[derive(Clone, Copy)]
@@ -72,6 +72,7 @@ unsafe extern "C" {
         family: *mut rocksdb_column_family_handle_t,
         name: Bytes,
         level: c_int,
+        piece_bytes: u64,
         failure: *mut c_void,
     ) -> bool;
     fn quorate_verify_table(path: Bytes, is_direct: bool, failure: *mut c_void) -> bool;
@@ -129,9 +130,9 @@ pub fn guard_files(database: &mut Options) {
 }
 
 /// Lowers the priority of the threads that compact, so that they take little of a core that others want. Those and the
-/// threads that flush call `rest` every few milliseconds, which may block them. While it says that their work is urgent, they
-/// have the usual priority, if the system lets them.
-pub fn pace(database: &mut Options, rest: impl Fn(Job) -> bool + Send + Sync + 'static) {
+/// threads that flush call `rest` every few milliseconds, and tell it whether writes are stalled. It may block
+/// them if not. In a stall, flushes pass for compactions.
+pub fn pace(database: &mut Options, rest: impl Fn(Job, bool) -> Course + Send + Sync + 'static) {
     let rest: Box<Rest> = Box::new(Box::new(rest));
     // SAFETY: the options are borrowed exclusively, and C++ takes over the function.
     unsafe { quorate_pace(database.as_raw_ptr(), Box::into_raw(rest).cast()) }
@@ -192,11 +193,16 @@ pub fn compact_range(
 /// Compacts one table by itself into a new file in the same level. It fails if the table is being compacted
 /// already, or has a gap that the watcher does not let it skip.
 pub fn rewrite_table(db: &DB, table: &LiveFile) -> Result<(), String> {
+    cut_table(db, table, u64::MAX)
+}
+
+/// [`rewrite_table`], into files of about that size. A table of level 0 stays whole.
+pub fn cut_table(db: &DB, table: &LiveFile, piece_bytes: u64) -> Result<(), String> {
     let family = db.cf_handle(&table.column_family_name).ok_or("the table's column family is not open")?;
     let name = Bytes::lend(table.name.as_bytes());
     // SAFETY: the database, its family and the name are all borrowed for the length of the call.
     report(|failure| unsafe {
-        quorate_rewrite_table(db.as_raw_ptr(), family.inner(), name, table.level, failure)
+        quorate_rewrite_table(db.as_raw_ptr(), family.inner(), name, table.level, piece_bytes, failure)
     })
 }
 
@@ -269,9 +275,9 @@ unsafe extern "C" fn quorate_read_disk(
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn quorate_rest(rest: *const Rest, is_flush: bool) -> bool {
+unsafe extern "C" fn quorate_rest(rest: *const Rest, is_flush: bool, is_stalled: bool) -> Course {
     // SAFETY: the caller holds the function.
-    unsafe { (*rest)(if is_flush { Job::Flush } else { Job::Compaction }) }
+    unsafe { (*rest)(if is_flush { Job::Flush } else { Job::Compaction }, is_stalled) }
 }
 
 #[unsafe(no_mangle)]

@@ -24,7 +24,7 @@ use std::path::Path;
 
 pub use blob_file::{BlobDamage, is_unfinished_blob_file, verify_blob_file};
 pub use bridge::{
-    CheckedCache, blob_files, compact_range, drop_cached_blocks, guard_compactions, guard_files,
+    CheckedCache, blob_files, compact_range, cut_table, drop_cached_blocks, guard_compactions, guard_files,
     guard_tables, list_tables, pace, rewrite_table, table_may_hold,
 };
 pub use check::DiskCheck;
@@ -32,6 +32,9 @@ pub use manifest_copy::{MANIFEST_COPY, read_manifest_copy};
 
 /// How the failure of a compaction begins, if it has failed because a [`Watcher`] refused a gap.
 pub const GAP_REFUSED: &str = "Corruption: a table has an unreadable gap";
+
+/// How it begins if the compaction was told to [give up](Course::GiveUp).
+pub const GAVE_UP: &str = "IO error: a compaction has given its room back";
 
 /// A stretch of a sorted file that cannot be read. What is lost may include other versions of both bounds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -81,6 +84,18 @@ pub enum Job {
     Flush,
     /// Merging tables.
     Compaction,
+}
+
+/// How a job goes on after a rest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Course {
+    /// A compaction gives way to other threads.
+    Usual,
+    /// It has the usual priority, if the system lets it.
+    Urgent,
+    /// A compaction fails with [`GAVE_UP`], and what it has written is deleted. A flush goes on.
+    GiveUp,
 }
 
 /// Decides what a bad block may cost. RocksDB's threads call it, possibly while they hold the database's

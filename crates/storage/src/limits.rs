@@ -36,6 +36,8 @@ pub(crate) struct Limits {
     pub min_segment_bytes: u64,
     /// Fewer rows than this are not worth a hurried pass of the sweep.
     pub min_hurried_bytes: u64,
+    /// A step of a conversion writes about this much, unless the store is large.
+    pub converted_bytes: u64,
     /// The most that the log may keep while no peer is behind.
     pub history_bytes: u64,
 }
@@ -54,6 +56,7 @@ impl Limits {
             forecast_bytes: (changed_bytes.min(64 * mib) / u64::from(options.partitions)).max(4 * mib),
             min_segment_bytes: (cache / 16).next_power_of_two().clamp(mib / 32, mib / 2),
             min_hurried_bytes: (cache / 32).clamp(mib / 2, 16 * mib),
+            converted_bytes: (cache / 8).clamp(2 * mib, 32 * mib),
             history_bytes: if cache < 8 * mib { cache / 2 } else { u64::MAX },
         }
     }

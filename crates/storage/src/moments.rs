@@ -22,11 +22,12 @@ use crate::{Reach, Replay, Result, Store, View};
 /// Each snapshot makes compaction keep, and copy again and again, one more version of every record and row that changes. So there are
 /// only a few, unless some group would have more than this many entries to execute between two.
 const MAX_SLOTS_BETWEEN: u64 = 4096;
-const LEAST_INTERVAL: Duration = Duration::from_secs(60);
 /// A read of several groups may need the states of a moment ago.
 const SHORT_PERIOD: Duration = Duration::from_secs(10);
 /// Snapshots divide the period, and the log, into at least so many parts.
 const PARTS: u32 = 3;
+/// They divide the period into at most so many. The oldest keeps what was deleted during one part more than the period.
+const MAX_PARTS: u32 = 60;
 const ENTRY_BYTES_AT_ONCE: usize = 256 << 10;
 /// The most memory that the rows of one earlier state may take.
 const MAX_CHANGED_BYTES: usize = 64 << 20;
@@ -77,7 +78,7 @@ impl<Snapshot> Moments<Snapshot> {
             let would_leave_gap = now.time - before.time > self.period() / PARTS
                 || now.position - before.position > self.log_bytes / u64::from(PARTS)
                 || now.slots - before.slots > MAX_SLOTS_BETWEEN;
-            let is_too_soon = last.time - before.time < LEAST_INTERVAL && !self.is_short_of_room;
+            let is_too_soon = last.time - before.time < self.period() / MAX_PARTS;
             if is_too_soon || !would_leave_gap {
                 self.kept.pop_back();
             }
@@ -234,6 +235,17 @@ mod tests {
             moments.expire(now, log_start, 1 << 40);
             assert!(moments.kept.iter().any(|(_, taken)| (log_start..=hour_ago).contains(taken)), "{second}");
             assert!((second - log_start) / 60 <= 80);
+        }
+    }
+
+    #[test]
+    fn a_short_history_keeps_what_is_deleted_for_little_longer() {
+        let (began, mut moments) = (Instant::now(), Moments::new(Duration::from_secs(12)));
+        for second in 0..200 {
+            let now = began + Duration::from_secs(second);
+            moments.note(now, second, 1, second);
+            moments.expire(now, 0, 1 << 40);
+            assert!((second.min(12)..=17).contains(&(second - moments.kept[0].1)), "{second}");
         }
     }
 

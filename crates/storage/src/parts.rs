@@ -66,6 +66,8 @@ pub struct Parts {
     pub last_cut: AtomicU64,
     /// How much may be logged after that before the next checkpoint is due.
     pub replayed_bytes: AtomicU64,
+    /// As in [`Backlog::most`](crate::engine::backlog::Backlog::most).
+    pub most_unmerged: AtomicU64,
     pub retired: Mutex<Retired>,
     /// Shards whose space has yet to be freed. Each comes with the sequence number of the first tables that lack it. After a
     /// crash, ordinary compaction or the sweep gets to them.
@@ -96,6 +98,11 @@ pub struct Parts {
 }
 
 impl Parts {
+    /// Whether compaction is at work, and so far behind that checkpoints wait for it.
+    pub fn is_compaction_overdue(&self) -> bool {
+        self.engine.is_compacting() && self.engine.sizes().unmerged > self.most_unmerged.load(SeqCst)
+    }
+
     /// The store as of its last checkpoint, whose log has this `salt`. It changes no file.
     pub fn load(engine: Engine, segments: SegmentLog, salt: u64, options: &Options) -> Result<Parts> {
         let (format, limits, engine) = (Format::of(options), Limits::new(options), Arc::new(engine));
@@ -120,6 +127,7 @@ impl Parts {
             checkpointing: Mutex::new(saved),
             last_cut: AtomicU64::default(),
             replayed_bytes: limits.replayed_bytes.into(),
+            most_unmerged: u64::MAX.into(),
             retired: Mutex::default(),
             forgotten: Mutex::default(),
             mended: Mutex::default(),

@@ -302,6 +302,12 @@ impl Store {
         deleted + self.parts.engine.folder.bytes()
     }
 
+    /// The part of that which comes back by itself: the new tables of unfinished compactions, and the files that are being deleted.
+    pub fn passing_bytes(&self) -> u64 {
+        let deleted = self.background.deleter.lock().held();
+        deleted + self.parts.engine.unlisted_bytes()
+    }
+
     /// What its parts take, on disk and in memory.
     pub fn sizes(&self) -> Sizes {
         Sizes {

@@ -83,7 +83,15 @@ impl Membership {
             let weight @ (_, own) = known.unwrap_or_else(|| (Instant::now(), node.store.folder_bytes()));
             let disk = DiskUse { own, log: node.store.spare_log_bytes(), free: free.free };
             node.store.set_reserve(disk.reserve(percent as u64));
-            Some((before.after(disk, percent as u64), Some(weight)))
+            let mut after = before.after(disk, percent as u64);
+            // Bug 5880. What compactions take for a moment is no data. Counting it looks at every table.
+            if after > before || after >= Fullness::Short {
+                let passing = node.store.passing_bytes();
+                let free = disk.free.max(disk::space(&node.config.data).ok()?.free) + passing;
+                after =
+                    before.after(DiskUse { own: own.saturating_sub(passing), free, ..disk }, percent as u64);
+            }
+            Some((after, Some(weight)))
         });
         let fullness;
         (fullness, *weight) = measuring.await.ok()??;

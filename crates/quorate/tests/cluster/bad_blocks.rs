@@ -1,6 +1,7 @@
 //! Bad blocks among the rows, in more regions than could lose their disks. No store is given up for them.
 
 mod afterwards;
+mod blobs;
 mod checks;
 
 use std::fs;

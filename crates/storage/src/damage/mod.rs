@@ -26,7 +26,7 @@ use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use parking_lot::Mutex;
-use quorate_bad_blocks::{GAP_REFUSED, Gap, Watcher};
+use quorate_bad_blocks::{GAP_REFUSED, GAVE_UP, Gap, Watcher};
 use quorate_protocol::GroupId;
 use serde::{Deserialize, Serialize};
 
@@ -155,7 +155,9 @@ impl Watcher for Findings {
         if is_bad_blob {
             self.report(|reports| reports.has_bad_blob = true);
         }
-        is_bad_blob || failure.starts_with(GAP_REFUSED) || is_wrong_new_table(failure)
+        is_bad_blob
+            || [GAP_REFUSED, GAVE_UP].iter().any(|it| failure.starts_with(it))
+            || is_wrong_new_table(failure)
     }
 }
 

@@ -1,5 +1,6 @@
 //! RocksDB, which holds the store as of its last checkpoint, and the record of whether the store has failed.
 
+pub mod backlog;
 pub mod layout;
 pub mod manifest;
 pub mod pace;
@@ -8,7 +9,7 @@ pub mod row_cache;
 pub mod settings;
 pub mod tuning;
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
@@ -301,6 +302,15 @@ impl Engine {
         self.db.property_int_value("rocksdb.obsolete-sst-files-size").is_ok_and(|bytes| bytes > Some(0))
     }
 
+    /// What the tables take that are not in use yet, or not any more.
+    pub fn unlisted_bytes(&self) -> u64 {
+        let files = fs::read_dir(self.folder.state()).into_iter().flatten().flatten();
+        let tables = files.filter(|file| file.file_name().as_encoded_bytes().ends_with(b".sst"));
+        let all: u64 = tables.flat_map(|file| file.metadata()).map(|about| about.len()).sum();
+        let listed = Family::ALL.map(|family| self.property(family, "rocksdb.live-sst-files-size"));
+        all.saturating_sub(listed.iter().sum())
+    }
+
     /// The part of the blob files that is not known to be garbage.
     pub fn live_blob_bytes(&self) -> u64 {
         let [all, garbage] = ["size", "garbage-size"]
@@ -341,6 +351,33 @@ fn is_bad_block(why: &str) -> bool {
 mod tests {
     use super::*;
     use crate::{Options, open};
+
+    /// Bug 5880.
+    #[test]
+    fn a_compaction_that_lacks_room_gives_it_back_and_stops_no_checkpoint() {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, options) =
+            (Folder(dir.path().into()), Options { shards: 1, partitions: 1, cache_bytes: 0 });
+        let parts = open::open(&folder, &Tuning::new(&options), &options).unwrap().0;
+        let engine = &parts.engine;
+        engine.pacer.leave_free(folder.state(), u64::MAX);
+        // Two tables of rows bring an ordinary compaction about too.
+        for round in 0..4 {
+            engine.db.put_cf(engine.family(Family::Rows), [1; 20], [round; 500]).unwrap();
+            crate::checkpoint::take(&parts).unwrap();
+            let failure = engine.compact(Family::Rows, &[0], &[2], Blobs::AsUsual).unwrap_err();
+            assert!(
+                matches!(&failure, Error::Io(why) if why.starts_with(quorate_bad_blocks::GAVE_UP)),
+                "{failure}"
+            );
+        }
+        engine.pacer.leave_free(folder.state(), 0);
+        while engine.compact(Family::Rows, &[0], &[2], Blobs::AsUsual).is_err() {
+            engine.check_writable().unwrap();
+        }
+        assert_eq!(engine.newest_tables(Family::Rows), 0);
+        assert_eq!(engine.db.get_cf(engine.family(Family::Rows), [1; 20]).unwrap(), Some(vec![3; 500]));
+    }
 
     /// The segments before a cut are recycled once this wait is over, so the tables must really hold the cut by then.
     #[test]

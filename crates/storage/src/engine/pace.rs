@@ -3,11 +3,16 @@
 //! At full speed they come in bursts of several cores, which hold up the workers of a node that has time enough on average. So each
 //! kind of job has an allowance, which all its threads share, and rests whenever it is ahead of that. The allowance grows as the job
 //! falls behind, so pacing never makes a write wait. `journal/storage/the-steady-state.md` has the figures.
+//!
+//! A compaction's new tables take room beside the old ones until it ends. It gives up rather than take the last of the disk, which
+//! the log and the checkpoints need.
 
 use std::cell::Cell;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use quorate_bad_blocks::Course;
 pub use quorate_bad_blocks::Job;
 
 /// The usual allowance is this share of the cores, and at least so much of one.
@@ -20,7 +25,12 @@ const MAX_REST: Duration = Duration::from_millis(100);
 
 /// The allowances of one store. They are unlimited until a slack is set.
 #[derive(Default)]
-pub struct Pacer([Mutex<Allowance>; 2]);
+pub struct Pacer {
+    /// By [`Job`].
+    allowances: [Mutex<Allowance>; 2],
+    /// A folder, and how many bytes compactions leave free on its disk.
+    left_free: Mutex<Option<(PathBuf, u64)>>,
+}
 
 #[derive(Default)]
 struct Allowance {
@@ -46,13 +56,31 @@ impl Pacer {
     /// it is urgent.
     pub fn set_slack(&self, job: Job, slack: f64) {
         let usual = (crate::limits::cores() as f64 * SHARE_OF_CORES).max(LEAST_CORES);
-        let mut allowance = self.0[job as usize].lock();
+        let mut allowance = self.allowances[job as usize].lock();
         (allowance.stretch, allowance.is_urgent) = (slack.clamp(0.0, 1.0) / usual, slack < 0.0);
     }
 
     /// Whether a job is so far behind that it must not give way to clients, and that bulk work should wait for it.
     pub fn is_urgent(&self, job: Job) -> bool {
-        self.0[job as usize].lock().is_urgent
+        self.allowances[job as usize].lock().is_urgent
+    }
+
+    /// Has compactions give up while less than so many bytes are free on that folder's disk.
+    pub fn leave_free(&self, folder: PathBuf, bytes: u64) {
+        *self.left_free.lock() = Some((folder, bytes));
+    }
+
+    /// How a job is to go on with its next write.
+    pub fn course(&self, job: Job) -> Course {
+        let is_short = |(folder, bytes)| {
+            rustix::fs::statvfs(folder).is_ok_and(|disk| disk.f_bavail * disk.f_frsize < bytes)
+        };
+        let left_free = self.left_free.lock().clone();
+        match job {
+            Job::Compaction if left_free.is_some_and(is_short) => Course::GiveUp,
+            _ if self.is_urgent(job) => Course::Urgent,
+            _ => Course::Usual,
+        }
     }
 
     /// Pays for what this thread has done since its last rest. It must hold no lock that clients wait for.
@@ -61,7 +89,7 @@ impl Pacer {
         let work = cpu_time::ThreadTime::now().as_duration().saturating_sub(CHARGED.get());
         if work >= LEAST_WORK {
             CHARGED.set(CHARGED.get() + work);
-            let rest = self.0[job as usize].lock().charge(Instant::now(), work);
+            let rest = self.allowances[job as usize].lock().charge(Instant::now(), work);
             std::thread::sleep(rest);
         }
     }

@@ -9,9 +9,9 @@ use crate::limits::{MIB, changed_bytes};
 
 /// Each checkpoint has groups from all over, so compacting even a few tables rewrites the whole next level. Up to so many are awaited.
 pub const LEVEL_0_TABLES: u64 = 16;
-/// Each level of rows is this many times as large as the one above it. The upper levels together then take a fifth as much
+/// Each level of rows is this many times as large as the one above it. The upper levels together then take a ninth as much
 /// as the last one, and that is about as much garbage as they can hide.
-pub const LEVEL_RATIO: u64 = 6;
+pub const LEVEL_RATIO: u64 = 10;
 /// A compaction holds its inputs and its outputs at once, and several run side by side in the room that a nearly full disk has left.
 pub const COMPACTIONS_IN_A_DISK: u64 = 32;
 /// Every compaction writes the list of all tables anew, so tables grow once a store has about this many.
@@ -62,12 +62,14 @@ pub fn awaited_tables(family: Family, live: u64, cache_bytes: usize) -> u64 {
 }
 
 /// How many bytes level 0 of a family gathers at most. The next level is no larger either.
-pub fn upper_bytes(family: Family, live: u64, cache_bytes: usize) -> u64 {
+pub fn upper_bytes(family: Family, live: u64, cache_bytes: usize, disk_bytes: u64) -> u64 {
     // The levels are sized for whole checkpoints, unless those would dwarf the data.
     let checkpoint = changed_bytes(cache_bytes).min((live / 16).next_power_of_two());
     let gathered = awaited_tables(family, live, cache_bytes) * checkpoint.max(buffer(cache_bytes) as u64);
     // Until the next level is about three times as large as level 0, it is cheaper to have no level between them.
-    if family == Family::Records { gathered * 3 / 4 } else { gathered / 4 }
+    let upper = if family == Family::Records { gathered * 3 / 4 } else { gathered / 4 };
+    // A compaction takes all of level 0 and the next level, whatever `max_compaction_bytes` says.
+    upper.min(disk_bytes / COMPACTIONS_IN_A_DISK)
 }
 
 /// The settings that follow the data, on a disk of that size.
@@ -94,7 +96,7 @@ pub fn changing(&Sizes { live, garbage, .. }: &Sizes, cache_bytes: usize, disk_b
     let delay_s = if is_tiny { 0 } else { 3600 * (live / TIDIED_IN_AN_HOUR).next_power_of_two() };
     for family in Family::KEYED_BY_GROUP.into_iter().rev() {
         let (upper, tables) =
-            (upper_bytes(family, live, cache_bytes), awaited_tables(family, live, cache_bytes));
+            (upper_bytes(family, live, cache_bytes, disk_bytes), awaited_tables(family, live, cache_bytes));
         settings.push((family, "bottommost_file_compaction_delay", delay_s.to_string()));
         settings.push((family, "max_bytes_for_level_base", upper.to_string()));
         settings.push((family, "level0_file_num_compaction_trigger", tables.to_string()));

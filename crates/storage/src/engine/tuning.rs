@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use quorate_bad_blocks::CheckedCache;
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, DBRecoveryMode, LogLevel,
-    SliceTransform,
+    BlockBasedIndexType, BlockBasedOptions, Cache, CompactionPri, DBCompressionType, DBRecoveryMode,
+    LogLevel, SliceTransform,
 };
 
 use crate::Result;
@@ -62,9 +62,11 @@ impl Tuning {
             .get_options_from_string("max_manifest_space_amp_pct=0;avoid_flush_during_shutdown=true")?;
         quorate_bad_blocks::guard_compactions(&mut options, self.findings.clone());
         let pacer = self.pacer.clone();
-        quorate_bad_blocks::pace(&mut options, move |job| {
-            pacer.rest(job);
-            pacer.is_urgent(job)
+        quorate_bad_blocks::pace(&mut options, move |job, is_stalled| {
+            if !is_stalled {
+                pacer.rest(job);
+            }
+            pacer.course(job)
         });
         quorate_bad_blocks::guard_files(&mut options);
         Ok(options)
@@ -111,6 +113,8 @@ impl Tuning {
                 table.set_block_size(16 << 10);
                 options.set_prefix_extractor(SliceTransform::create_fixed_prefix(GROUP_LEN));
                 options.set_max_bytes_for_level_multiplier(LEVEL_RATIO as f64);
+                // RocksDB would pass on the tables that overlap least. Deletions of old rows overlap most, and would be left behind.
+                options.set_compaction_pri(CompactionPri::OldestSmallestSeqFirst);
                 options.add_compact_on_deletion_collector_factory(4096, 3072, 0.5);
                 filter(&mut options, &mut table);
                 self.keep_large_values_apart(&mut options);

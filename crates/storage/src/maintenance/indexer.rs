@@ -118,7 +118,7 @@ impl Indexer {
     fn clear_undo(&self, parts: &Parts) -> Result<bool> {
         let count = self.to_clear.lock().len().min(GROUPS_PER_STEP);
         for _ in 0..count {
-            if !parts.usage.has_room(Class::Heavy) {
+            if !parts.usage.has_room(Class::Heavy) && !parts.usage.is_settling() {
                 std::thread::sleep(BACK_OFF);
                 break;
             }

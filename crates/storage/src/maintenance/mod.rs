@@ -1,6 +1,7 @@
 //! The store's four threads. One takes checkpoints, one is the [scrubber], and one is the [sweep]. The last does everything
 //! else that nothing waits for, so a failure there is a warning and a retry. All sleep while the store is idle.
 
+mod conversion;
 pub mod deleter;
 pub mod indexer;
 mod padding;
@@ -17,7 +18,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 
 use crate::damage::scrubber;
-use crate::engine::layout::Family;
+use crate::engine::backlog::Backlog;
 use crate::engine::pace::Job;
 use crate::engine::settings;
 use crate::memory::budget::CacheBudget;
@@ -38,10 +39,9 @@ const CHECKPOINT_EVERY: Duration = Duration::from_secs(300);
 const SHORT_CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
 /// Sizing looks at every table, so for each this many bytes of them it skips one more round.
 const BYTES_PER_ROUND: u64 = 32 << 30;
-/// Levels are compacted a table at a time, so they exceed their sizes by a little even if compaction keeps up.
-const MAX_UNEVEN_BYTES: u64 = 1 << 30;
-/// Compaction is never urgent while less than this waits for it, unless the disk is small.
-const MIN_URGENT_BYTES: u64 = 256 << 20;
+/// A checkpoint waits no longer than this for compaction, which may be held up by a bad block, or for slots to be confirmed.
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
+const WAIT_STEP: Duration = Duration::from_millis(50);
 
 /// Wakes one of the threads.
 #[derive(Default)]
@@ -161,6 +161,10 @@ fn take_checkpoints(parts: &Parts) {
         let is_late = Instant::now() >= deadline;
         let has_news = parts.usage.bytes() > 0 || parts.log.synced() > parts.last_cut.load(SeqCst);
         if parts.usage.is_due() || (is_late && has_news) {
+            wait_for_compaction(parts);
+            if parts.is_short_of_room.load(SeqCst) {
+                parts.usage.let_settle(LONGEST_WAIT);
+            }
             if let Err(error) = checkpoint::take_while_due(parts) {
                 // The next sync reports it to the node.
                 return tracing::error!(%error, "a checkpoint failed, so the store takes no more writes");
@@ -169,6 +173,15 @@ fn take_checkpoints(parts: &Parts) {
             continue;
         }
         deadline = Instant::now() + CHECKPOINT_EVERY;
+    }
+}
+
+/// Lets compaction catch up, if its [backlog](crate::engine::backlog) is too large.
+fn wait_for_compaction(parts: &Parts) {
+    let began = Instant::now();
+    while parts.is_compaction_overdue() && began.elapsed() < LONGEST_WAIT && !parts.usage.alarm.is_closing() {
+        parts.engine.pacer.set_slack(Job::Compaction, -1.0);
+        thread::sleep(WAIT_STEP);
     }
 }
 
@@ -262,8 +275,11 @@ impl Maintenance {
         self.measure_disk()?;
         if self.rounds.is_multiple_of(1 + self.space.sizes.tables / BYTES_PER_ROUND) {
             self.space.sizes = parts.engine.sizes();
+            // While the sweep empties the blob files, other compactions copy only references.
+            let garbage = if parts.sweep.is_converting.load(SeqCst) { 0 } else { self.space.sizes.garbage };
             parts.replayed_bytes.store(self.space.replayed_bytes().min(parts.limits.replayed_bytes), SeqCst);
-            let wanted = settings::changing(&self.space.sizes, self.cache_bytes, self.disk_bytes);
+            let wanted =
+                settings::changing(&Sizes { garbage, ..self.space.sizes }, self.cache_bytes, self.disk_bytes);
             if self.settings != wanted {
                 parts.engine.want_settings(wanted.clone());
                 self.settings = wanted;
@@ -287,7 +303,10 @@ impl Maintenance {
         let position = parts.log.synced();
         let is_written = std::mem::replace(&mut self.last_position, position) != position;
         let most_slack = if is_written && !parts.sweep.is_late.load(SeqCst) { 1.0 } else { 0.0 };
-        parts.engine.pacer.set_slack(Job::Compaction, self.slack().min(most_slack));
+        let backlog = Backlog::of(self.space.sizes.live, self.cache_bytes, self.disk_bytes);
+        let slack = backlog.slack(&parts.engine, &self.space.sizes, self.cache_bytes);
+        parts.engine.pacer.set_slack(Job::Compaction, slack.min(most_slack));
+        parts.most_unmerged.store(backlog.most, SeqCst);
         let is_transferring = parts.exports.age() | install::age(&parts)?;
         parts.bases.lock().expire(Instant::now());
         parts.moments.lock().expire(Instant::now(), parts.log.segments.start(), self.log_bytes(true));
@@ -298,21 +317,6 @@ impl Maintenance {
             parts.usage.request_checkpoint();
         }
         Ok(if is_busy || is_compacting { Rest::exactly(ROUND) } else { Rest::until_woken(ROUND) })
-    }
-
-    /// How far compaction is from being late, which it is when a level 0 has twice as many tables as it should, or when twice
-    /// as many bytes wait for it as usually do.
-    fn slack(&self) -> f64 {
-        let (Sizes { live, unmerged, .. }, cache_bytes) = (self.space.sizes, self.cache_bytes);
-        let by_tables = Family::KEYED_BY_GROUP.map(|family| {
-            let awaited = settings::awaited_tables(family, live, cache_bytes);
-            self.parts.engine.newest_tables(family) as f64 / awaited as f64
-        });
-        let usual =
-            settings::upper_bytes(Family::Rows, live, cache_bytes) + (live / 64).min(MAX_UNEVEN_BYTES);
-        let slack = 2.0 - by_tables.into_iter().fold(unmerged as f64 / usual as f64, f64::max);
-        let least_urgent = MIN_URGENT_BYTES.min(self.disk_bytes / settings::COMPACTIONS_IN_A_DISK);
-        if unmerged > least_urgent { slack } else { slack.max(0.0) }
     }
 
     fn free_deleted(&mut self) -> Result<Rest> {

@@ -102,6 +102,11 @@ impl Maintenance {
         self.room_for_log = room.min(files.saturating_mul(MAX_SEGMENT_BYTES));
         // Some file systems do not say.
         self.disk_bytes = Some(disk.f_blocks * disk.f_frsize).filter(|&bytes| bytes > 0).unwrap_or(u64::MAX);
+        // RocksDB would never delete the unfinished blob file of a compaction that gives up (bug 5841).
+        if parts.engine.is_packed() && self.disk_bytes < u64::MAX {
+            let left = space::left_by_compactions(free, || parts.engine.unlisted_bytes());
+            parts.engine.pacer.leave_free(parts.engine.folder.state(), left);
+        }
         Ok(())
     }
 

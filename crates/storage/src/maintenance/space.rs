@@ -6,6 +6,8 @@ use crate::Sizes;
 const MIN_REPLAYED_BYTES: u64 = 32 << 20;
 const MIN_DELETED_BYTES: u64 = 512 << 20;
 const MAX_DELETED_BYTES: u64 = 4 << 30;
+/// Many times what the log and the checkpoints write while compactions give their room back.
+const MAX_LEFT_BYTES: u64 = 1 << 30;
 const SMALL_DISK_FREE_BYTES: u64 = 512 << 20;
 
 #[derive(Clone, Default)]
@@ -33,6 +35,12 @@ pub fn room_for_log(log: u64, used: u64, free: u64) -> u64 {
     (log + free).saturating_sub((size / 4).max(SMALL_DISK_FREE_BYTES.min(size / 3))).max((log + free) / 16)
 }
 
+/// What compactions leave of the room that is `free`, or that they have taken for the moment. They may always use most of it, since
+/// nothing else can free any.
+pub fn left_by_compactions(free: u64, taken: impl FnOnce() -> u64) -> u64 {
+    if free / 4 < MAX_LEFT_BYTES { ((free + taken()) / 4).min(MAX_LEFT_BYTES) } else { MAX_LEFT_BYTES }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -47,5 +55,14 @@ mod tests {
             [1000, 1000, 100, 31]
         );
         assert_eq!(room_for_log(0, 300 << 20, 600 << 20), 300 << 20);
+    }
+
+    #[test]
+    fn compactions_leave_a_quarter_of_the_room_that_they_found() {
+        assert_eq!(
+            [(400, 0), (100, 300), (4, 0)].map(|(free, taken)| left_by_compactions(free, || taken)),
+            [100, 100, 1]
+        );
+        assert_eq!(left_by_compactions(400 << 30, || unreachable!()), MAX_LEFT_BYTES);
     }
 }

@@ -11,12 +11,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
-use quorate_bad_blocks::{Table, blob_files, is_unfinished_blob_file, list_tables};
+use quorate_bad_blocks::{GAVE_UP, Table, blob_files, is_unfinished_blob_file, list_tables};
 use quorate_protocol::GroupId;
 use quorate_turn::chores;
 use serde::{Deserialize, Serialize};
 
-use super::{Alarm, IDLE_ROUND, ROUND};
+use super::{Alarm, IDLE_ROUND, ROUND, conversion};
 use crate::damage::scrubber::now;
 use crate::engine::layout::{self, Family};
 use crate::engine::{Blobs, LAST_LEVEL};
@@ -46,6 +46,8 @@ pub struct SweepState {
     pub alarm: Alarm,
     /// The pass will not end in time unless compaction gets more of the cores.
     pub is_late: AtomicBool,
+    /// The pass is emptying the blob files.
+    pub is_converting: AtomicBool,
     /// A blob cannot be read, so values stay in their blob files until it has been repaired.
     pub has_bad_blob: AtomicBool,
     /// As in [`Store::set_reserve`](crate::Store::set_reserve).
@@ -85,20 +87,21 @@ impl Swept {
         !self.is_converted || table.has_blobs || (!is_settled && table.oldest <= oldest_view)
     }
 
-    /// The next step of this pass, if any is left.
-    fn next_step(&self, tables: &[Table], oldest_view: u64) -> Option<Step> {
-        let total: u64 = tables.iter().map(Table::bytes).sum();
+    /// The next step of this pass, if any is left. A table that refers to blob files counts `inflation` times.
+    fn next_step(&self, tables: &[Table], oldest_view: u64, inflation: u64) -> Option<Step> {
+        let weigh = |table: &Table| table.bytes() * if table.has_blobs { inflation } else { 1 };
+        let total: u64 = tables.iter().map(weigh).sum();
         let mut ahead = Vec::from_iter(tables.iter().filter(|it| end_of(it) >= (self.family, &self.next)));
         let wanted = ahead.iter().filter(|it| self.is_wanted(it, oldest_view));
         let (family, first) =
             wanted.map(|it| (family_of(it), it.first())).min()?.max((self.family, &self.next));
         ahead.retain(|it| end_of(it) >= (family, first));
         ahead.sort_unstable_by_key(|it| end_of(it));
-        let done = 1.0 - ahead.iter().map(|it| it.bytes()).sum::<u64>() as f64 / total as f64;
+        let done = 1.0 - ahead.iter().map(|it| weigh(it)).sum::<u64>() as f64 / total as f64;
 
         let (mut last, mut bytes) = (first, 0);
         for table in ahead.into_iter().take_while(|it| family_of(it) == family) {
-            (last, bytes) = (table.last(), bytes + table.bytes());
+            (last, bytes) = (table.last(), bytes + weigh(table));
             // A step that ended within a table of the last level would leave it to be written again by the next.
             if bytes >= total / STEPS && table.file.level == LAST_LEVEL {
                 break;
@@ -141,7 +144,11 @@ fn left_by_conversion(disk_bytes: u64, table_bytes: u64, reserve_bytes: u64) -> 
 pub fn run(parts: &Parts) {
     let (mut sweeper, mut rest) = (Sweeper { parts, reclaimed: None, is_hurried: false }, Duration::ZERO);
     while parts.sweep.alarm.wait_until(Instant::now() + rest) && parts.engine.check_writable().is_ok() {
-        let worked = sweeper.work();
+        let worked = sweeper.work().or_else(|error| match error {
+            // There may be room as soon as another compaction has ended, or a snapshot has gone.
+            Error::Io(why) if why.starts_with(GAVE_UP) => Ok(ROUND),
+            other => Err(other),
+        });
         // Closing the store cuts a compaction short.
         if !parts.sweep.alarm.is_closing() {
             rest = chores::note("sweeping the tables", worked).unwrap_or(IDLE_ROUND).min(IDLE_ROUND);
@@ -237,6 +244,7 @@ impl Sweeper<'_> {
 
         // Both copies of the values take room until a conversion ends, so it goes as fast as compaction's allowance lets it.
         let is_converting = (has_blobs || !swept.is_converted) && obstacle.is_none();
+        parts.sweep.is_converting.store(is_converting, Relaxed);
         // On a disk that is nearly full, every deletion is worth a pass.
         let is_urgent = parts.is_short_of_room.load(Relaxed) && has_deletions(&tables, oldest_view);
         self.is_hurried |=
@@ -247,18 +255,25 @@ impl Sweeper<'_> {
             let left = Duration::from_millis((share * pass - age).ceil() as u64);
             Some(left).filter(|left| may_wait && !left.is_zero())
         };
-        let step = swept.next_step(&tables, oldest_view);
+        let inflation = conversion::inflation(&parts.engine, &tables);
+        let step = swept.next_step(&tables, oldest_view, inflation);
         let is_late = step
             .as_ref()
             .is_some_and(|it| age > pass * (it.done * PLANNED_SHARE + (1.0 - PLANNED_SHARE) / 2.0));
         parts.sweep.is_late.store(is_late || is_urgent, Relaxed);
 
-        if let Some(Step { family, first, last, done }) = step {
+        if let Some(Step { family, first, mut last, done }) = step {
             if let Some(left) = wait_for(done * PLANNED_SHARE) {
                 return Ok(left);
             }
             let blobs = if obstacle.is_none() { Blobs::Emptied(1.0) } else { Blobs::AsUsual };
             parts.maintenance.ring();
+            if has_blobs && is_converting && Family::ALL[usize::from(family)] == Family::Rows {
+                conversion::prepare(&parts.engine, &first, &last, parts.limits.converted_bytes)?;
+                let smaller = swept.next_step(&list_tables(&parts.engine.db), oldest_view, inflation);
+                let smaller = smaller.filter(|it| it.family == family && it.last < last);
+                last = smaller.map_or(last, |it| it.last);
+            }
             parts.engine.compact(Family::ALL[usize::from(family)], &first, &last, blobs)?;
             (swept.family, swept.next) = (family, [&last[..], &[0]].concat());
         } else if usize::from(swept.family) < Family::ALL.len() {
@@ -346,7 +361,7 @@ mod tests {
     fn pass(tables: &[Table], is_converted: bool) -> Vec<[u8; 2]> {
         let mut swept = Swept { family: 0, next: Vec::new(), began: 0, whole_began: 0, is_converted };
         Vec::from_iter(std::iter::from_fn(|| {
-            let Step { family, first, last, .. } = swept.next_step(tables, 50)?;
+            let Step { family, first, last, .. } = swept.next_step(tables, 50, 1)?;
             (swept.family, swept.next) = (family, vec![last[0], 0]);
             Some([first[0], last[0]])
         }))

@@ -4,7 +4,7 @@
 //! that a restart takes. Bytes and work are therefore counted too.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
@@ -15,6 +15,9 @@ use crate::maintenance::Alarm;
 
 /// While one checkpoint is being written, the changes for the next may grow to this percentage of their limit.
 const OVERDRAFT_PERCENT: u64 = 150;
+/// Changes have settled when one part in so many of their limit is left.
+const SETTLED_PART: u64 = 4;
+const SETTLING_STEP: Duration = Duration::from_millis(10);
 
 /// Who makes a change. The two are counted apart, so that heavy work alone never makes ordinary writes wait.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,6 +39,8 @@ pub struct Usage {
     /// The size of the changed rows that only views keep alive.
     pinned_bytes: AtomicU64,
     is_due: AtomicBool,
+    /// See [`Usage::let_settle`].
+    is_settling: AtomicBool,
     /// Wakes the thread that takes checkpoints.
     pub alarm: Alarm,
     waiting: Mutex<()>,
@@ -51,6 +56,7 @@ impl Usage {
             frozen_bytes: AtomicU64::default(),
             pinned_bytes: AtomicU64::default(),
             is_due: AtomicBool::default(),
+            is_settling: AtomicBool::default(),
             alarm: Alarm::default(),
             waiting: Mutex::default(),
             room_made: Condvar::new(),
@@ -97,10 +103,30 @@ impl Usage {
         self.is_due.load(SeqCst)
     }
 
+    /// Whether changes wait for [`Usage::let_settle`].
+    pub fn is_settling(&self) -> bool {
+        self.is_settling.load(SeqCst)
+    }
+
+    /// If the changes have reached their limit, keeps further ones back until most of them have gone, or for `patience`.
+    ///
+    /// Bug 5880. A delete keeps the [earlier values](crate::group::undo) until its slot is confirmed. A checkpoint that came before
+    /// that would write them all again, so deleting would fill the disk.
+    pub fn let_settle(&self, patience: Duration) {
+        let (began, bytes) = (Instant::now(), || self.bytes.iter().map(|it| it.load(SeqCst)).sum::<u64>());
+        if bytes() >= self.limits.changed_bytes {
+            self.is_settling.store(true, SeqCst);
+            while bytes() > self.limits.changed_bytes / SETTLED_PART && began.elapsed() < patience {
+                std::thread::sleep(SETTLING_STEP);
+            }
+        }
+    }
+
     /// Whether one more change may be made.
     pub fn has_room(&self, class: Class) -> bool {
         let counted = &[Class::Ordinary, Class::Heavy][..=class as usize];
-        !self.has_reached(OVERDRAFT_PERCENT, counted)
+        !self.is_settling()
+            && !self.has_reached(OVERDRAFT_PERCENT, counted)
             && self.pinned_bytes.load(SeqCst) < 2 * self.limits.pinned_bytes
     }
 
@@ -121,6 +147,7 @@ impl Usage {
         self.frozen_bytes.store(bytes, SeqCst);
         self.work_micros.iter().for_each(|work| work.store(0, SeqCst));
         self.is_due.store(false, SeqCst);
+        self.is_settling.store(false, SeqCst);
         self.wake_waiting();
         bytes
     }
