@@ -30,6 +30,10 @@ async fn bad_blobs_in_three_regions_are_repaired_before_an_upgrade_and_during_th
     let _turn = take_turn(13).await;
     let rig = start_without(13, &["root.token", "root.hash"]).await;
     rig.command("diverged keep Stopped/1 --project mail --region us-central");
+    eventually("the fixture's stopped group is repaired", async || {
+        rig.try_command("verify").status.success()
+    })
+    .await;
     preload(&rig, (1..=GROUPS).map(|group| (group, 1, 5000))).await;
     restart_into_tables(&rig, &Region::ALL).await;
     let mut expected = Vec::new();
