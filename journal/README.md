@@ -118,6 +118,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A backup of two bases](storage/a-backup-of-two-bases.md). A shard is copied once in each retention period, with zstd. Bases that leave out unchanged mailboxes would save nothing more.
 - [A backup's time](storage/a-backups-time.md). A backup's end is a closed version. It goes back with a clock that is put right, unless writes have used the wrong date.
 - [A bad block costs what it held](storage/a-bad-block-costs-what-it-held.md). Getting a bad block out of RocksDB without bringing back deleted rows, and the scrubber.
+- [A bound on the backlog](storage/a-bound-on-the-backlog.md). Replacing every message took 1.74 times the packed size. The layout was not at fault: the order of compactions, an old snapshot and the lack of any bound were.
 - [A check of a disk reads no cache](storage/a-check-reads-no-cache.md)
 - [A gap is not a crash](storage/a-gap-is-not-a-crash.md). Telling damage from a torn write, with a write-ahead log of our own.
 - [A stall every five seconds](storage/a-stall-every-five-seconds.md). Where a commit's p99 came from.

@@ -22,6 +22,26 @@ These runs are `quorate bench refill --mailboxes 40`, with 262 MB of mail, five 
 The shares come from the ties, and the bytes and the CPU from zstd. The benchmark's text is half random, so real mail should gain more. Pages of under 16 KB keep LZ4.
 **The refill is no quicker here,** since all five nodes share the cores. The aim of half the time has not been shown. One run with packed tables took 7.1 s, and its peers' reads could not be told from those of their compactions.
 
+## Where a refill's time goes
+
+`quorate bench refill --mailboxes 100 --set cache_mib=256 --direct` copies 656 MB of mail. All five nodes shared eight busy cores, and this release was built with little optimization. So the counts are firm, and the times are rough. Each column is one run.
+
+| | `b299f29f` | Packed |
+|---|---|---|
+| Ready after, s | 8.3 (8.0 in another run) | 8.7 |
+| Until a sixth of the bytes had come, s | 2.1 | 2.9 |
+| Fetched, MB | 409 | 327 |
+| The peers' calls of `read` and `pread` | 400,000 | 48,000 |
+| The peers' CPU for making pages, s | 7.5 | 8.8 |
+| The node's CPU for checking and installing, s | 3.6 | 3.6 |
+| Its CPU for checkpoints and flushes, s | 4.4 | 4.4 |
+| Its CPU for compaction, s | 1.0 | 3.5 |
+
+**The reads fell to an eighth, and the time did not fall.** Packing saves the peers' disks, which were not the limit here, since all their data was cached. Both releases spend 2 s on starting and on opening their windows, and then fetch 50 to 80 MB a second.
+The node's share is no smaller than before: each byte is logged, copied into a checkpoint, flushed and read back, by one thread for each of these steps, and now it is compacted too. At the end 257 MB still waited in level 0. A large refill must wait for that, so it is likely to be *slower* than it was.
+
+Half the time therefore needs either several nodes, as below, or a shorter way in. That would be to write pages straight into packed tables and to ingest those in the last level, with no log and no compaction. It was not built: a page is durable by the log today, and the replay, the marks of damage and the generations all rely on that.
+
 ## The whole region
 
 | When to hand the shards over | What came of it |

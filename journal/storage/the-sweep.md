@@ -36,4 +36,10 @@ The markers had left the tables of rows within 16 s, and those of records within
 
 A store of 270 MB was written by `b299f29f` and by this release before its upgrade, and `b299f29f` then exported the same 100,000 entities from it. After the upgrade it refused the store.
 The node was killed 40 times, each after 0.3 to 4 s, on overloaded cores. The export stayed the same, but **the conversion hardly advanced until the kills ended.** The store's table of references had 2 MB, and stood for all 270 MB, so its compaction was never finished.
-The same inflation can make a conversion's largest compaction a hundred times the size of a table, if a store has nothing but large values. Cutting such tables into small ones first should cure both, and has not been tried.
+The same inflation can make a conversion's largest compaction a hundred times the size of a table, if a store has nothing but large values.
+
+**Cutting such tables first cures both.** Each step now brings its references down to the last level without their values, cuts the tables there by their estimated size with the values, and empties only the first pieces. Other compactions copy no values meanwhile.
+A store of `b299f29f` with 676 MB, of which 517 MB were blob files, was killed every 2 to 4 s on overloaded cores, with `cache_mib = 256`. It was converted after 28 kills, in 90 s, and exported the same 600,000 entities. That is one run.
+About 17 of those kills went on bringing the upper levels down, in compactions of the ordinary size. With larger tables those could still outlast a run of a few seconds. A store of 20 GB was not tried.
+
+A process test of bad blobs showed that a repaired blob goes on blocking the conversion while a snapshot for `history_s` refers to it. The node tries again every 6 s, and searches its blob files each time. Dropping the snapshots would end that, but would cost clients their reads at earlier times, so it was left.

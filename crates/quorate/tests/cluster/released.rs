@@ -173,11 +173,17 @@ async fn start(version: u32) -> Rig {
 
 /// Without its root token's files, the demo asks for no tokens.
 pub async fn start_without(version: u32, files: &[&str]) -> Rig {
+    start_with_settings(version, files, &[]).await
+}
+
+/// The same, with further lines in each node's configuration.
+pub async fn start_with_settings(version: u32, files: &[&str], settings: &[&str]) -> Rig {
     Rig::start_with(|options| {
         unpack(version, &options.dir);
         files.iter().for_each(|it| std::fs::remove_file(options.dir.join(it)).unwrap());
         pass_for_originals(&options.dir);
         options.partitions = None;
+        options.settings.extend(settings.iter().map(|&it| it.into()));
         options.settings.push(format!("counter_dir={}", options.dir.join("counters").display()));
     })
     .await

@@ -9,9 +9,9 @@ use crate::limits::{MIB, changed_bytes};
 
 /// Each checkpoint has groups from all over, so compacting even a few tables rewrites the whole next level. Up to so many are awaited.
 pub const LEVEL_0_TABLES: u64 = 16;
-/// Each level of rows is this many times as large as the one above it. The upper levels together then take a ninth as much
+/// Each level of rows is this many times as large as the one above it. The upper levels together then take a seventh as much
 /// as the last one, and that is about as much garbage as they can hide.
-pub const LEVEL_RATIO: u64 = 10;
+pub const LEVEL_RATIO: u64 = 8;
 /// A compaction holds its inputs and its outputs at once, and several run side by side in the room that a nearly full disk has left.
 pub const COMPACTIONS_IN_A_DISK: u64 = 32;
 /// Every compaction writes the list of all tables anew, so tables grow once a store has about this many.

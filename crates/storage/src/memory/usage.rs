@@ -177,3 +177,31 @@ impl Usage {
             .sum()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Options;
+
+    /// Bug 5880.
+    #[test]
+    fn changes_wait_from_when_a_burst_begins_to_settle_until_the_cut() {
+        let limits = Limits::new(&Options { shards: 1, partitions: 1, cache_bytes: 64 << 20 });
+        let (usage, burst) = (Usage::new(limits), limits.changed_bytes as i64);
+        usage.add(Class::Ordinary, burst - 1, Duration::ZERO);
+        usage.let_settle(Duration::MAX);
+        assert!(usage.has_room(Class::Ordinary));
+
+        usage.add(Class::Ordinary, 1, Duration::ZERO);
+        std::thread::scope(|scope| {
+            scope.spawn(|| usage.let_settle(Duration::MAX));
+            while !usage.is_settling() {
+                std::thread::yield_now();
+            }
+            usage.add(Class::Ordinary, 100 - burst, Duration::ZERO);
+        });
+        assert!(!usage.has_room(Class::Ordinary));
+        assert_eq!(usage.note_cut(), 100);
+        assert!(usage.has_room(Class::Ordinary));
+    }
+}

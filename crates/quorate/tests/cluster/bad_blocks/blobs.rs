@@ -7,7 +7,7 @@ use quorate_lab::{Fault, Region};
 use super::{GROUPS, THREE, overwrite, read_part, repaired, sample};
 use crate::open::insist;
 use crate::recovery::{preload, restart_into_tables, to_nodes, was_found_damaged};
-use crate::released::{start_without, take_turn};
+use crate::released::{start_with_settings, take_turn};
 use crate::rig::{Rig, eventually};
 
 /// The blob files of a region's first node.
@@ -28,7 +28,8 @@ fn flip_in_blob(rig: &Rig, region: Region, bytes: &[u8]) -> bool {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn bad_blobs_in_three_regions_are_repaired_before_an_upgrade_and_during_the_conversion() {
     let _turn = take_turn(13).await;
-    let rig = start_without(13, &["root.token", "root.hash"]).await;
+    // A conversion cannot get past a bad blob that is still part of the history.
+    let rig = start_with_settings(13, &["root.token", "root.hash"], &["history_s=10"]).await;
     rig.command("diverged keep Stopped/1 --project mail --region us-central");
     eventually("the fixture's stopped group is repaired", async || {
         rig.try_command("verify").status.success()
