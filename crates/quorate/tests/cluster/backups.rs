@@ -2,7 +2,9 @@
 
 mod dates;
 mod erasures;
+mod expiry;
 mod faults;
+mod managed;
 mod moves;
 mod outages;
 mod procedures;
