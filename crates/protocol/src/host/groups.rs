@@ -248,11 +248,13 @@ impl Host {
         replica.is_some_and(|replica| Cx { env: &mut self.env, replica }.is_alone())
     }
 
-    /// [Prefetches](prefetch) the groups of messages that are about to be received. It changes nothing.
-    pub fn prefetch_for(&mut self, messages: &[Message]) {
+    /// [Prefetches](prefetch) the groups and the replicas of messages that are about to be received from `peer`. It changes nothing.
+    pub fn prefetch_for(&mut self, peer: NodeId, messages: &[Message]) {
         let Groups { busy, cache, .. } = &mut self.groups;
         let ids =
             messages.iter().filter_map(|it| if let Message::Group(id, _) = it { Some(id) } else { None });
+        let replicas = ids.clone().filter_map(|id| self.replicas.get(id.shard(self.env.settings.shards)));
+        replicas.for_each(|replica| replica.prefetch_for(peer.region));
         for id in ids.clone() {
             match busy.get(id) {
                 Some(busy) => prefetch(&*busy.group),
@@ -474,6 +476,7 @@ impl Host {
         for _ in 0..TAKEN_BACK_PER_POLL.min(self.env.ousted.len()) {
             let env = &mut self.env;
             let has_time = env.backlog.is_level && env.links.vigour == Vigour::HasRoom && env.is_well();
+            let has_time = has_time && env.changes_left > 0;
             let Some((id, lost)) = env.ousted.pop_front_if(|_| has_time) else { return };
             match self.replicas.get(id.shard(env.settings.shards)).filter(|replica| replica.is_good()) {
                 Some(replica) if replica.is_leased(env) => self.enter(id, Input::TakeBack(lost)),

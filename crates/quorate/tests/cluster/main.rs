@@ -55,6 +55,7 @@ mod room;
 mod salvage;
 mod scans;
 mod serve;
+mod sites;
 mod sizes;
 mod slips;
 mod spanning;
