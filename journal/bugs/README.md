@@ -816,3 +816,4 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 6600: starved machines fail more calls than they did](bug-6600-starved-machines-fail-more-calls.md)
 - [Bug 6601: a moved node is ready before it has saved its place](bug-6601-a-moved-node-is-ready-before-it-has-saved-its-place.md)
 - [Bug 6602: version 14 does less with full cores](bug-6602-version-14-does-less-with-full-cores.md)
+- [Bug 6610: waiting commits take the memory of reads](bug-6610-waiting-commits-take-the-memory-of-reads.md)

@@ -11,4 +11,20 @@ So that run cannot tell starvation from this bug, and **it does not show that bu
 
 **What to try.** While commits wait for their window, let each project start only one background job of each class at a time, as large commits already give way then. It was not built, because it could not be measured, and on a busy machine it may bring bug 3064 back.
 
-It has no test.
+## Wide commits through a gateway are fixed
+
+A flood of commits of 500 groups took [a quiet project's median read from 1 ms to 129 to 200](../speed/overload-at-a621a51b.md#a-flood-beside-a-quiet-project). Each commit sends 256 groups at once, so 32 connections put 8,192 calls into the link, the turn and the queue that the quiet project's calls pass too.
+
+Now those groups wait in the gateway, and each project has a window of them for each node, which follows that node's pings. It has no rate, so an import still fills an idle node. Commits of up to 16 groups pass it by.
+
+| In the rig, with a node of one core | The quiet project's read p50 and p99, ms | The flood's part of the core |
+|---|---|---|
+| Before | 166, 2,069 | Not counted |
+| Pings may wait for 15 ms, and at least 256 groups are on their way | 23, 28 | All |
+| The same with at least 128 | 23, 28 | All |
+| **Pings may wait for 7.5 ms** | 11, 19 | All, and 95% of four cores |
+
+We first blamed the least window for the 23 ms, but a read passes the core's queue more often than a ping does. The cost is that an import into nodes that are busy anyway gets only 128 groups in a round trip at each.
+Wide commits that call a node directly, and expensive reads, are as before, and have no test.
+
+**The test** is `a_flood_of_wide_commits_uses_a_nodes_cores_and_hardly_delays_a_quiet_project`.

@@ -4,6 +4,9 @@
 
 **How it showed.** In [three alternating runs](../speed/overload-at-a621a51b.md), `mail` did at most 2,961 to 3,172 writes a second, where `b299f29f` did 3,721 to 3,993. An operation took 215 to 220 µs, where it had taken 194 to 204.
 
-**The cause is not traced.** The counting for `quorate top` was [measured by itself](../speed/finding-the-cause-of-slow-calls.md) at 3.5%, and packed tables add some compaction. Admission by deadline also did less than its predecessor in its author's own noisy runs. Each of those landed by itself, so the same benchmark can tell them apart.
+**What [a search for the cause](../speed/beyond-saturation.md) found.** With a steeper rise of the load, the two versions did the same, and turning off the beats, the credit or the long waits changed nothing. Version 14 did recover more slowly, because of its retries. That is fixed.
+The counting for `quorate top` was [measured by itself](../speed/finding-the-cause-of-slow-calls.md) at 3.5% of the CPU, and packed tables add some compaction.
 
-It has no test, since speed is shown by benchmarks.
+**What is left.** Far beyond saturation, both versions do only a half to four fifths of the saturated writes, and calls wait for seconds until an overload has lasted for about ten.
+
+**The tests** are `retries_leave_the_cores_queue_far_shorter_than_an_overload_does`, and the rig's `known_issue_6602_the_calls_that_are_served_are_quick_from_the_sixth_second_of_an_overload`.

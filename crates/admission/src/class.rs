@@ -232,8 +232,8 @@ impl Class {
                 // Each of them may be in the queues of all its partition's links.
                 max_in_progress: bytes(for_each_worker(mib(64))),
                 per_turn: None,
-                // These hold their calls' places, and must leave some for new calls.
-                max_waiting: requests(places.div_ceil(3)),
+                // These hold their calls' places, and their bytes twice. They must leave a third of the memory to new calls.
+                max_waiting: Amount { requests: places.div_ceil(3), bytes: own_bytes / 6 },
                 ..call
             },
             Class::Stalled => at_once(requests(Amount::with_room_for_others(places.div_ceil(4)))),

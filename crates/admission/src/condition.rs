@@ -96,12 +96,12 @@ pub struct Stamina {
 }
 
 impl Stamina {
-    /// Takes in a span, and moves the controller's limits by it. It also notes in the span's load whether the worker is saturated.
+    /// Takes in a span, and moves the controller's limits by it. It also notes in the span's load how occupied the worker is.
     pub fn report<W>(&mut self, now: Instant, span: &mut Span, controller: &mut Controller<W>) -> Condition {
         let Span { length, busy, asleep, waited, do_others_have_room, ref mut load } = *span;
         let waiting = self.waiting(length, busy, asleep, waited);
         let is_saturated = self.saturation(length, busy + waiting);
-        load.links.is_saturated = is_saturated;
+        (load.links.is_saturated, load.idle) = (is_saturated, 1.0 - self.occupied);
         controller.adjust(now, load);
         let vigour = self.judge(now, length, load, do_others_have_room);
         Condition { is_saturated, vigour, lag: lag(&load.links), ..Condition::of(controller) }

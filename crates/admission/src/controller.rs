@@ -196,7 +196,8 @@ impl<W> Controller<W> {
     ///
     /// A class's rounds usually start one by one, and each then waits behind all else that the worker has to do. If that
     /// is much, a class would get one round in a turn, however long the turn is (bug 965). So as many start together as
-    /// make up the class's share of the other work. Calls get about as much time as all that was no round.
+    /// make up the class's share of the other work, or a sixth of that while only [`Priority::Bulk`] waits. Calls get about
+    /// as much time as all that was no round.
     pub fn share_turn(&mut self, now: Instant, worked: Duration) {
         let rounds = Duration::from_micros(self.rounds.iter().map(|(took, _)| took).sum());
         // A longer queue shows that shedding commits is not enough, and that work may then be the reads' own.
@@ -208,6 +209,8 @@ impl<W> Controller<W> {
         for (gate, (took, usual)) in self.gates.iter_mut().zip(&mut self.rounds) {
             let Some(share) = gate.rules.share_of_turn else { continue };
             let other_work = worked.saturating_sub(Duration::from_micros(std::mem::take(took)));
+            let is_bulk = gate.queue.heads().all(|(first, _)| first.request.priority == Priority::Bulk);
+            let share = if is_bulk { share / 6.0 } else { share };
             let time = share * other_work.min(MAX_SHARED_WORK).as_micros() as f64;
             let together = (time / usual.max(MIN_ROUND)) as usize;
             if together > 1 {
@@ -250,8 +253,8 @@ impl<W> Controller<W> {
         self.demand.adjust(pressure, self.demand.value(), false, elapsed);
 
         let commits = &mut self.gates[Class::Commit as usize];
-        let is_binding = std::mem::take(&mut commits.has_met_window) || commits.queue.len() > 0;
-        self.link_window.adjust(&load.links, pressure, commits.limits.budget.held.bytes, is_binding, elapsed);
+        let demand = commits.take_demand(now);
+        self.link_window.adjust(load, commits.limits.budget.held.bytes, demand, elapsed);
         commits.limits.window = self.link_window.bytes();
         commits.window_is_for = if self.link_window.is_for_cores() { Limit::Turn } else { Limit::Links };
         // One large commit would keep hundreds of ordinary ones off the links.

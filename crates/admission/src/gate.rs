@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use quorate_protocol::Tenant;
 
 use crate::budget::{Amount, Budget, HELD_PER_FREE};
+use crate::links::Demand;
 use crate::queue::{Queue, Waiter};
 use crate::rate::Rate;
 use crate::{Class, Decision, Grant, Limit, Priority, Rejected, Request, Rules};
@@ -25,7 +26,7 @@ pub struct Gate<W> {
     pub limits: Limits,
     pub queue: Queue<W>,
     /// Whether a request has found the window used up since the last adjustment.
-    pub has_met_window: bool,
+    has_met_window: bool,
     /// What the window is for: the links, or the cores.
     pub window_is_for: Limit,
 }
@@ -162,6 +163,21 @@ impl<W> Gate<W> {
                 verdict => Err(self.refuse(&waiter.request, verdict.err())),
             };
             decided.push((waiter.token, answer));
+        }
+    }
+
+    /// Who has wanted more than the window allows, since the last call. Behind retries, a new request has to wait for the next
+    /// to end, so that alone does not count.
+    pub fn take_demand(&mut self, now: Instant) -> Demand {
+        let has_met_window = std::mem::take(&mut self.has_met_window);
+        let is_retry = |it: &Waiter<W>| it.request.priority == Priority::Retry;
+        let firsts = || self.queue.heads().map(|(first, _)| first);
+        if firsts().any(is_retry) && firsts().all(|it| is_retry(it) || now < it.since + PROMISED_FOR / 10) {
+            Demand::Retries
+        } else if has_met_window || self.queue.len() > 0 {
+            Demand::New
+        } else {
+            Demand::None
         }
     }
 

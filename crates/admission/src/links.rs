@@ -10,11 +10,12 @@
 //! A ping waits behind a saturated worker's backlog just as it does behind a link's, and most of that backlog is commits too. So
 //! the same window serves, with a shorter target: every read waits in that queue. See `journal/speed/commits-give-way-first.md`.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use quorate_protocol::{LinkLoad, LinkState, MAX_REGIONS};
+use quorate_protocol::{LinkState, MAX_REGIONS};
 
-use crate::load::OVERLOADED;
+use crate::load::{Load, OVERLOADED};
 
 /// The links are busy for some seconds after the queue to the best majority has been so many seconds long.
 const BUSY: f64 = 0.005;
@@ -27,6 +28,11 @@ const TARGET: f64 = 0.1;
 /// While the workers are saturated, and for some seconds afterwards, this takes the place of both.
 const TARGET_OF_CORES: f64 = 0.03;
 const SATURATED_FOR: f64 = 1.0;
+/// Retries get a shorter queue. Otherwise all calls would be as slow as in an overload, for as long as its backlog lasts.
+const TARGET_OF_RETRIES: f64 = 0.012;
+/// Those hold only for a thread that is hardly ever idle. A ping to one that is idle for this part of the time has not waited
+/// for work, but for a core or a beat, which fewer commits would not change. Such a worker has the limits of links again.
+const IDLE: Range<f64> = 0.05..0.2;
 /// A worker that other programs starve gains nothing from a smaller window than this.
 const MIN_BYTES_OF_CORES: f64 = 48e3;
 /// Below this, a link has room.
@@ -62,6 +68,15 @@ const TEST_FOR: f64 = 2.0;
 const TRUST_FOR: f64 = 8.0;
 /// While commits wait, this part of what is tolerated is put to the test in each second.
 const TOLERANCE_DECAY: f64 = 0.1;
+
+/// Which commits have had to wait for the window.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Demand {
+    None,
+    /// Only those that have been refused before.
+    Retries,
+    New,
+}
 
 /// The state of one worker's window. Times are in seconds.
 #[derive(Default)]
@@ -136,15 +151,10 @@ impl LinkWindow {
         }
     }
 
-    /// `held` is the bytes in progress, and `is_binding` says that commits have had to wait since the last call.
-    pub fn adjust(
-        &mut self,
-        load: &LinkLoad,
-        pressure: f64,
-        held: usize,
-        is_binding: bool,
-        elapsed: Duration,
-    ) {
+    /// `held` is the bytes in progress, and `demand` is that since the last call.
+    pub fn adjust(&mut self, load: &Load, held: usize, demand: Demand, elapsed: Duration) {
+        let is_binding = demand != Demand::None;
+        let (pressure, idle, load) = (load.pressure(), load.idle, &load.links);
         let (seconds, mut queues) = (elapsed.as_secs_f64().min(0.25), vec![0.0]);
         let window = self.episode.as_ref().map(|episode| episode.bytes);
         for ((path, delay), is_saturated) in self.paths.iter_mut().zip(load.delays).zip(load.are_saturated) {
@@ -160,15 +170,20 @@ impl LinkWindow {
         let of_majority = queues.get(load.needed).copied().unwrap_or(0.0);
         // One long delay is a hiccup, so the smaller of the last two pressures counts.
         let pressure = pressure.min(std::mem::replace(&mut self.last_pressure, pressure));
-        let is_saturated = pressure > OVERLOADED
-            || load.is_saturated
-            || load.are_saturated.iter().filter(|&&it| it).count() > load.needed;
+        let are_peers_saturated = load.are_saturated.iter().filter(|&&it| it).count() > load.needed;
+        let is_saturated = pressure > OVERLOADED || load.is_saturated || are_peers_saturated;
+        let ease = match are_peers_saturated || pressure > OVERLOADED / 2.0 {
+            true => 0.0,
+            false => ((idle - IDLE.start) / (IDLE.end - IDLE.start)).clamp(0.0, 1.0),
+        };
+        let eased = |of_cores: f64, of_links: f64| of_cores + ease * (of_links - of_cores);
+        let of_cores = if demand == Demand::Retries { TARGET_OF_RETRIES } else { TARGET_OF_CORES };
         self.of_majority = of_majority;
         self.stays_busy_for = if of_majority > BUSY { BUSY_FOR } else { self.stays_busy_for - seconds };
         self.stays_saturated_for =
             if is_saturated { SATURATED_FOR } else { self.stays_saturated_for - seconds };
         let (full, target, min_bytes) = match self.stays_saturated_for > 0.0 {
-            true => (TARGET_OF_CORES, TARGET_OF_CORES, MIN_BYTES_OF_CORES),
+            true => (eased(TARGET_OF_CORES, FULL), eased(of_cores, TARGET), MIN_BYTES_OF_CORES),
             false if load.is_coming_back => (
                 FULL,
                 TARGET,

@@ -32,6 +32,8 @@ pub struct Load {
     pub commits_wait_for_links: bool,
     /// From 0 while the machine's cores are at ease, to 1 once they are nearly full.
     pub cpu: f64,
+    /// The part of the time in which the thread has lately had nothing to do.
+    pub idle: f64,
     /// Whether clients have been reading. While none is, work that can wait may fill the cores.
     pub has_readers: bool,
     /// Whether there are stale groups that a wider window would fetch.
@@ -67,6 +69,7 @@ impl Load {
             links: self.links.worse(other.links),
             commits_wait_for_links: self.commits_wait_for_links || other.commits_wait_for_links,
             cpu: self.cpu.max(other.cpu),
+            idle: self.idle.min(other.idle),
             has_readers: self.has_readers || other.has_readers,
             is_catching_up: self.is_catching_up || other.is_catching_up,
         }

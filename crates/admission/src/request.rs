@@ -33,7 +33,7 @@ pub struct Request {
 pub enum Priority {
     /// The usual case.
     Normal,
-    /// It comes from a connection with many calls in progress, so it must not push other connections' calls out.
+    /// It comes from a connection that has many calls in progress, or that wastes time, so it must not push others' work out.
     Bulk,
     /// It finishes something that has waited already, such as a transaction. It is charged, but waits only for room.
     Prepaid,

@@ -22,6 +22,8 @@ struct Wan {
     waits: VecDeque<Duration>,
     /// Whether the queue is one for the nodes' cores.
     is_of_cores: bool,
+    /// Without that, the part of the time in which the workers are idle, if they count as saturated all the same.
+    idle: Option<f64>,
     is_coming_back: bool,
 }
 
@@ -40,8 +42,17 @@ impl Wan {
         let regions = (0..5).map(|_| Controller::new(&Settings::default(), now)).collect();
         let (queued, passed, waits) =
             (VecDeque::new(), VecDeque::new(), [Duration::ZERO; 2 * ROUND_TRIP].into());
-        let mut wan =
-            Wan { regions, now, steps: 0, queued, passed, waits, is_of_cores: false, is_coming_back: false };
+        let mut wan = Wan {
+            regions,
+            now,
+            steps: 0,
+            queued,
+            passed,
+            waits,
+            is_of_cores: false,
+            idle: None,
+            is_coming_back: false,
+        };
         wan.run(1000, 100.0, |_, _| 0);
         wan
     }
@@ -58,7 +69,7 @@ impl Wan {
                 needed: 2,
                 is_bulk_late: false,
                 is_coming_back: self.is_coming_back,
-                is_saturated: self.is_of_cores,
+                is_saturated: self.is_of_cores || self.idle.is_some(),
                 are_saturated: [self.is_of_cores; _],
             };
             for (region, controller) in self.regions.iter_mut().enumerate() {
@@ -68,13 +79,14 @@ impl Wan {
                 }
                 controller.tick(now);
                 if self.steps.is_multiple_of(10) {
-                    controller.adjust(now, &Load { links, ..Load::default() });
+                    controller
+                        .adjust(now, &Load { links, idle: self.idle.unwrap_or(0.0), ..Load::default() });
                 }
                 for (_, answer) in controller.take_decided() {
                     tally.refused += usize::from(answer.is_err());
                     match answer {
                         Ok(grant) => self.queued.push_back((region, grant)),
-                        Err(refusal) if self.is_of_cores => assert_eq!(refusal.limit, Limit::Turn),
+                        Err(refusal) if links.is_saturated => assert_eq!(refusal.limit, Limit::Turn),
                         Err(refusal) => assert!(refusal.limit == Limit::Links && !refusal.is_local()),
                     }
                 }
@@ -220,4 +232,14 @@ fn a_window_lets_only_as_many_transactions_begin_as_can_commit() {
     let begun = count_admitted(200, first_read);
     assert!(begun > 0);
     assert_eq!(count_admitted(begun, first_read.holding(3000).with(Priority::Prepaid)), begun);
+}
+
+/// Bug 6600. Pings wait 20 to 50 ms for beats, and for cores that other tenants take in fits.
+#[test]
+fn a_worker_that_has_idle_time_holds_no_commit_for_delays_that_links_may_have() {
+    let held = [0.19, 0.02].map(|idle| {
+        let mut wan = Wan { idle: Some(idle), ..Wan::new() };
+        wan.run(30_000, 100.0, |_, time| 20 + time / 50 * 7 % 31).held
+    });
+    assert!(held[0] == 0 && held[1] > 10_000, "{held:?}");
 }

@@ -94,6 +94,8 @@ struct Tally {
     refused_at_once: usize,
     refused_late: usize,
     longest_wait: Duration,
+    /// The milliseconds of work that it had before it, added up over each millisecond.
+    sum_of_queues: usize,
 }
 
 /// A saturated worker that does 1,000 commits a second. Its pings wait behind them. Its clients send a refused commit again
@@ -144,6 +146,7 @@ impl Worker {
                 self.controller.release(now, grant);
                 tally.done += 1;
             }
+            tally.sum_of_queues += self.working.len();
             self.controller.tick(now);
             if time % 50 == 0 {
                 let delays = [Some(millis(self.working.len() as u64)); _];
@@ -201,6 +204,16 @@ fn an_overload_that_lasts_is_refused_at_once_keeps_the_rate_and_leaves_no_backlo
         worker.run(10, 0.65);
         assert_eq!(worker.run(6, 1.3).refused_at_once, 0, "{load} {retry}");
     }
+}
+
+/// Bug 6602. Every read waits in the same queue as the commits that are being worked on.
+#[test]
+fn retries_leave_the_cores_queue_far_shorter_than_an_overload_does() {
+    let mut worker = Worker::new(true);
+    worker.run(20, 2.0);
+    worker.run(1, 0.65);
+    let queues = [(); 4].map(|()| worker.run(1, 0.65).sum_of_queues / 1000);
+    assert!(worker.controller.waiting(Class::Commit) > 0 && queues.iter().all(|&it| it < 20), "{queues:?}");
 }
 
 /// A worker that has used up its turn, and at which so many more calls wait.

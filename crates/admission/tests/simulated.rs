@@ -212,8 +212,9 @@ fn costly_connections_get_one_round_in_a_turn_and_leave_light_ones_theirs() {
 
 /// Keeps 300 connections of a class busy with rounds of 0.5 ms, on a worker that has `other_work` in each turn. A round
 /// that is admitted during a turn runs in the next, behind that work. Returns the longest wait and the longest turn.
-fn beside_other_work(class: Class, other_work: Duration) -> (Duration, Duration) {
-    let (mut rig, round) = (Rig::new(Settings::default()), Request::new(class, Tenant::default()));
+fn beside_other_work(class: Class, priority: Priority, other_work: Duration) -> (Duration, Duration) {
+    let (mut rig, round) =
+        (Rig::new(Settings::default()), Request::new(class, Tenant::default()).with(priority));
     let (took, end) = (Duration::from_micros(500), rig.now + millis(60_000));
     let mut admitted = Vec::from_iter(rig.fill(round).into_iter().map(|grant| (rig.now, Ok(grant))));
     (2..300).for_each(|_| _ = rig.admit(round));
@@ -238,15 +239,17 @@ fn beside_other_work(class: Class, other_work: Duration) -> (Duration, Duration)
 #[test]
 fn connections_keep_their_share_of_a_worker_whose_turns_are_long() {
     for class in [Class::Connection, Class::HeavyConnection, Class::Stranger] {
-        let (wait, turn) = beside_other_work(class, millis(50));
+        let (wait, turn) = beside_other_work(class, Priority::Normal, millis(50));
         assert!(wait < millis(1200) && turn < millis(100), "{class:?} waited {wait:?}, in turns of {turn:?}");
     }
+    let (wait, turn) = beside_other_work(Class::Stranger, Priority::Bulk, millis(50));
+    assert!(wait < millis(5000) && turn < millis(60), "time wasters waited {wait:?}, in turns of {turn:?}");
 }
 
 #[test]
 fn connections_lengthen_neither_a_short_turn_nor_one_that_follows_a_long_halt() {
-    assert!(beside_other_work(Class::Stranger, millis(1)).1 <= Duration::from_micros(1500));
-    assert!(beside_other_work(Class::Stranger, millis(5000)).1 < millis(5100));
+    assert!(beside_other_work(Class::Stranger, Priority::Normal, millis(1)).1 <= Duration::from_micros(1500));
+    assert!(beside_other_work(Class::Stranger, Priority::Normal, millis(5000)).1 < millis(5100));
 }
 
 /// Bug 660. A worker that has little else to do greets 500 connections a second, each of which takes it a millisecond.
@@ -384,9 +387,15 @@ fn one_long_delay_is_no_overload() {
     }
 }
 
-/// Offers so many commits in each of some turns of a worker, and returns how many were refused.
-fn commit_in_turns(rig: &mut Rig, turns: usize, commits: usize, turn: Duration, load: Load) -> usize {
-    let (mut answers, mut refused) = (Vec::new(), 0);
+/// Offers so many commits in each of some turns of a worker, and returns how many were admitted and refused.
+fn commit_in_turns(
+    rig: &mut Rig,
+    turns: usize,
+    commits: usize,
+    turn: Duration,
+    load: Load,
+) -> (usize, usize) {
+    let (mut answers, mut admitted, mut refused) = (Vec::new(), 0, 0);
     for _ in 0..turns {
         for _ in 0..commits {
             match rig.admit(Request::new(Class::Commit, MODEST).holding(3000).by(rig.now + millis(4500))) {
@@ -401,12 +410,45 @@ fn commit_in_turns(rig: &mut Rig, turns: usize, commits: usize, turn: Duration, 
         answers.extend(rig.controller.take_decided().into_iter().map(|(_, answer)| answer));
         for answer in answers.drain(..) {
             match answer {
-                Ok(grant) => rig.controller.release(rig.now, grant),
+                Ok(grant) => {
+                    rig.controller.release(rig.now, grant);
+                    admitted += 1;
+                }
                 Err(_) => refused += 1,
             }
         }
     }
-    refused
+    (admitted, refused)
+}
+
+/// Bug 970. The least window holds 16 of these commits.
+#[test]
+fn a_worker_with_long_turns_admits_its_whole_window_of_commits_in_each() {
+    for turn in [100, 200] {
+        let (mut rig, load) = (Rig::new(Settings::default()), Load { turn: millis(turn), ..Load::default() });
+        commit_in_turns(&mut rig, 10, 0, millis(turn), load);
+        assert_eq!(commit_in_turns(&mut rig, 100, 20, millis(turn), load).0, 1600, "turns of {turn} ms");
+    }
+}
+
+/// Bug 1250. One group's entries reach the queue one at a time, however many wait, so any pause would leave its replica behind.
+#[test]
+fn long_applies_never_pause_beside_a_neighbour_and_leave_no_debt() {
+    let (mut rig, apply) = (Rig::new(Settings::default()), |tenant| Request::new(Class::LongApply, tenant));
+    let neighbours = rig.controller.try_admit(rig.now, apply(MODEST)).unwrap();
+    for _ in 0..10_000 {
+        let grant = rig.controller.try_admit(rig.now, apply(GREEDY)).expect("it has to pause");
+        rig.pass(millis(100), Load { cpu: 1.0, has_readers: true, ..Load::default() });
+        rig.controller.charge(rig.now, grant.costing(100_000));
+        rig.controller.release(rig.now, grant);
+    }
+    let _busy = [3, 4, 5].map(|project| rig.controller.try_admit(rig.now, apply(Tenant(project))));
+    let first = rig.now;
+    assert!(matches!(rig.admit(apply(GREEDY)), Decision::Queued));
+    rig.now += millis(1);
+    assert!(matches!(rig.admit(apply(Tenant(6))), Decision::Queued));
+    rig.controller.release(rig.now, neighbours);
+    assert!(matches!(rig.controller.take_decided()[..], [(since, Ok(_))] if since == first));
 }
 
 /// Bug 970. The worker reads nothing while it stalls, so what it has admitted lately says little about what it can do.
@@ -414,10 +456,10 @@ fn commit_in_turns(rig: &mut Rig, turns: usize, commits: usize, turn: Duration, 
 fn a_worker_that_stalls_now_and_then_refuses_no_commit_once_it_runs_again() {
     let (mut rig, stall) = (Rig::new(Settings::default()), Load { turn: millis(90), ..Load::default() });
     for _ in 0..10 {
-        assert_eq!(commit_in_turns(&mut rig, 60, 10, millis(50), Load::default()), 0);
+        assert_eq!(commit_in_turns(&mut rig, 60, 10, millis(50), Load::default()).1, 0);
         commit_in_turns(&mut rig, 4, 0, millis(90), stall);
         assert!(are_commits_limited(&mut rig));
-        assert_eq!(commit_in_turns(&mut rig, 1, 72, millis(50), Load::default()), 0);
+        assert_eq!(commit_in_turns(&mut rig, 1, 72, millis(50), Load::default()).1, 0);
     }
 }
 
@@ -528,10 +570,24 @@ fn calls_that_wait_for_a_majority_or_for_a_replica_leave_most_places_to_others()
         let stalled = rig.fill(Request::new(Class::Stalled, GREEDY)).len();
         rig.pass(millis(200), Load { sync: millis(1000), ..Load::default() });
         for _ in 0..places {
-            _ = rig.admit(Request::new(Class::Commit, GREEDY).holding(MIB));
+            _ = rig.admit(Request::new(Class::Commit, GREEDY).holding(3000));
         }
         let commits = rig.controller.waiting(Class::Commit);
         assert_eq!((stalled, commits), (places.div_ceil(4), places.div_ceil(3)), "{workers} workers");
+    }
+}
+
+/// Bug 6610. A commit's call holds its request both as it came and decoded.
+#[test]
+fn commits_that_wait_leave_memory_to_reads() {
+    for size in [3000, 10_000, 60_000] {
+        let mut rig = Rig::new(Settings { workers: 8, ..Settings::default() });
+        rig.pass(millis(200), Load { sync: millis(1000), ..Load::default() });
+        (0..10_000).for_each(|_| _ = rig.admit(Request::new(Class::Commit, GREEDY).holding(size)));
+        let call = |bytes| Request::new(Class::Call, GREEDY).holding(TASK_BYTES + bytes);
+        (0..rig.controller.waiting(Class::Commit)).for_each(|_| _ = rig.admit(call(2 * size)));
+        let reads = rig.fill(call(0)).len();
+        assert!(reads > 2048 / 3, "{reads} reads fit beside commits of {size} bytes");
     }
 }
 

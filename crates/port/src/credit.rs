@@ -7,7 +7,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use quorate_admission::Class;
+use quorate_admission::{Class, Priority};
 use quorate_protocol::Tenant;
 
 /// The time that a connection may take without a good call. It is more than a handshake takes, or a busy connection's
@@ -52,6 +52,11 @@ impl Credit {
             false if self.is_in_debt() => TIME_WASTERS,
             false => NEWCOMERS,
         }
+    }
+
+    /// The priority of its next round. One that has taken long without ever making a good call gets the least of a busy worker.
+    pub fn priority(&self) -> Priority {
+        if !self.is_client.get() && self.is_in_debt() { Priority::Bulk } else { Priority::Normal }
     }
 
     /// Whether its calls are good, and pay for its time.

@@ -56,7 +56,7 @@ pub async fn run<T>(
                 slow
             }
         };
-        let permit = admission.admit(Request::new(class, credit.queues_as())).await;
+        let permit = admission.admit(Request::new(class, credit.queues_as()).with(credit.priority())).await;
         first_round.take();
         // What was sent while the machine was suspended arrives only afterwards, and would look new.
         if awake.was_interrupted() {

@@ -389,6 +389,7 @@ impl Worker {
             cpu,
             has_readers: meters.last_read.is_some_and(|read| now < read + READS_MATTER_FOR),
             is_catching_up: self.drivers().any(|driver| driver.look(|host, _| host.is_catching_up())),
+            ..Load::default()
         };
         let mut span = Span {
             length: now - then,

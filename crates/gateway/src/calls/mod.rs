@@ -28,7 +28,9 @@ use send::Call;
 use unread::{AllUnread, Unread, of_library};
 
 /// How many groups of one commit are in progress at once. Each is a call of its own at its node.
-const PARTS_AT_ONCE: usize = 256;
+pub(crate) const PARTS_AT_ONCE: usize = 256;
+/// A commit of more groups than this gives way to other calls.
+const WIDE_ABOVE: usize = 16;
 
 /// The state that all of a gateway's calls share.
 pub struct Calls {
@@ -254,6 +256,8 @@ impl Calls {
             return Err(relay::may_be_an_echo(library));
         }
         let commit = async |Part { group, request, places }| {
+            let _place =
+                if count > WIDE_ABOVE { Some(Box::pin(call.await_place(group)).await) } else { None };
             let naming = Some(Naming { terms: *handle, places });
             let mut order = Order { naming, takes_locks, ..Order::plain(Method::Commit, library, request) };
             let ask = Ask::Part { group, is_one_of_several: count > 1 };

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use quorate_call::{Answer, Order};
-use quorate_protocol::{GroupId, NodeId};
+use quorate_protocol::{GroupId, NodeId, Tenant};
 use quorate_route::{Error, WriteLife};
 use tonic::Status;
 
@@ -37,6 +37,9 @@ pub trait Nodes {
 
     /// The same for an order that needs no answer, and may be lost.
     fn tell(&self, node: NodeId, group: GroupId, order: Order);
+
+    /// Waits until one group of this project's wide commit may be sent. What it returns is held until the group has been answered.
+    async fn pace_wide(&self, _: Tenant, _: GroupId) -> impl Sized {}
 
     /// The cluster's running time, as a node has given it within the last five seconds.
     async fn running_time(&self, deadline: Instant) -> Result<u64, Status>;

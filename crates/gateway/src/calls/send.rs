@@ -8,6 +8,7 @@ use quorate_call::relay::HighestVersion;
 use quorate_call::{Message, Method, Order, failed_harmlessly, wire};
 use quorate_entity::{pb, tenant_of};
 use quorate_port::{Caller, Delivery};
+use quorate_protocol::GroupId;
 use quorate_route::Error;
 use quorate_transport::uptime;
 use quorate_txn::{Ask, Coordinator, Ending, Exchange, Fate, Handle, Heard, Home, Next, Report, Step, To};
@@ -101,6 +102,11 @@ impl<N: Nodes> Call<'_, N> {
     async fn await_room(&self, bytes: usize) -> Option<SemaphorePermit<'static>> {
         let room = &UPLOADS[tenant_of(self.database[0].as_bytes()).0 as usize % UPLOADS.len()];
         timeout_at(self.end.into(), room.acquire_many(bytes.min(UPLOAD_BYTES) as u32)).await.ok()?.ok()
+    }
+
+    /// The same for one group of a wide commit.
+    pub async fn await_place(&self, group: GroupId) -> impl Sized {
+        timeout_at(self.end.into(), self.nodes.pace_wide(tenant_of(self.database[0].as_bytes()), group)).await
     }
 
     /// Fails unless the gateway's token has a right to the project. Only nodes know that, so one is sent a lookup of no keys.

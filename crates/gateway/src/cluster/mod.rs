@@ -20,6 +20,7 @@ mod shown;
 mod tests;
 mod upkeep;
 mod watch;
+mod wide;
 mod window;
 
 use std::cell::{Cell, RefCell, RefMut};

@@ -12,6 +12,7 @@ use tonic::Status;
 
 use super::health::{Grade, Health, LAST_PATIENCE, Signs, Wait};
 use super::link::{Asked, Link};
+use super::wide::WideWindows;
 
 /// A worker gets a link of its own once so many calls for it in one second have had to go through another. A large
 /// cluster has many gateways, and most of them seldom call any one node.
@@ -44,6 +45,7 @@ pub struct State {
     pub address: Option<String>,
     pub lines: Vec<Line>,
     pub health: Health,
+    pub wide: WideWindows,
     pub readings: Readings,
     /// Why the last dial has failed or the last link has broken, unless a dial has succeeded since.
     pub trouble: Option<Status>,

@@ -16,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorate_call::wire::{self, Foreign, Needs, Reply, Request};
 use quorate_call::{Answer, Order, failed_harmlessly, project_of};
-use quorate_protocol::{GroupId, Instant, NodeId};
+use quorate_protocol::{GroupId, Instant, NodeId, Tenant};
 use quorate_route::{Error, Holders, WRITE_LIFE};
 use quorate_transport::uptime;
 use smallvec::SmallVec;
@@ -322,6 +322,11 @@ impl Nodes for Rc<Cluster> {
         {
             link.tell(&self.wrap(&order, &peer, now, now + WRITE_LIFE));
         }
+    }
+
+    async fn pace_wide(&self, project: Tenant, group: GroupId) -> impl Sized {
+        let window = self.choose(Some(group), &[])?.state.borrow_mut().wide.of(project);
+        Some(window.enter().await)
     }
 
     async fn running_time(&self, deadline: std::time::Instant) -> Result<u64, Status> {

@@ -104,6 +104,8 @@ impl Cluster {
                 self.dial(peer, Lane::Worker(self.lot as u16), now);
             }
             self.grade(peer, now, elapsed);
+            let wait = peer.state.borrow().wait();
+            peer.state.borrow_mut().wide.adjust(wait, elapsed);
         }
         self.adjust_shares(now, elapsed);
     }
@@ -292,12 +294,9 @@ impl Cluster {
         if asked >= known.attentive_since.get() && unticked < HELD_UP {
             peer.state.borrow_mut().measure(link, pong, now);
         }
-        // But its windows must go on opening, even if it is held up all the time.
-        if unticked >= HELD_UP {
-            link.window.borrow_mut().note_silence(unticked);
-        }
+        link.window.borrow_mut().note_hold_up(known.ticked.get() + TICK, now);
         let longest_path = self.longest_path(peer.id.region, link, now.since(asked));
-        link.window.borrow_mut().note_pong(now, now.since(asked), longest_path);
+        link.window.borrow_mut().note_pong(now, now.since(asked), pong.lag, longest_path);
         if is_sparing {
             peer.state.borrow_mut().spares_until = now + SPARES_FOR;
         }
@@ -437,7 +436,7 @@ impl Cluster {
     }
 }
 
-/// Tells the windows of silences, and passes on the credit of calls that were woken and have gone elsewhere.
+/// Tells the windows of silences and hold-ups, and passes on the credit of calls that were woken and have gone elsewhere.
 fn tend_windows(peers: &[Rc<Peer>], now: Instant, elapsed: Duration) {
     let for_each_link = |act: &mut dyn FnMut(usize, &Link)| {
         for peer in peers {
@@ -453,9 +452,10 @@ fn tend_windows(peers: &[Rc<Peer>], now: Instant, elapsed: Duration) {
     for_each_link(&mut |region, link| {
         let (window, own) = (&mut *link.window.borrow_mut(), link.heard.get());
         // Links that share a narrow way are silent by turns, but never all at once, and none of their pings is quick.
-        if elapsed >= HELD_UP || is_silent(heard[region]) || (is_silent(own) && unhindered[region] > own) {
+        if is_silent(heard[region]) || (is_silent(own) && unhindered[region] > own) {
             window.note_silence(elapsed);
         }
+        window.note_hold_up(now - elapsed + TICK, now);
         window.serve();
     });
 }

@@ -6,6 +6,9 @@
 //!
 //! A node reads in order, so any reply shows that it has read every earlier request. Each ping thereby measures the link's
 //! *rate*: what was unread ahead of it, in the time that it took. The window is what that rate carries in the *target* time.
+//!
+//! A ping also waits for the threads at both ends, if those are short of time. That *hold-up* is no queue, and a smaller window
+//! would not shorten it. So it does not make a ping late, and the window has room for what comes meanwhile.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -41,6 +44,8 @@ pub struct Window {
     /// The round trip without a queue.
     path: Duration,
     target: Duration,
+    /// The longest recent hold-up.
+    held: Duration,
     /// The rate, and how many pings in a row have been late.
     rate: f64,
     late_pings: i32,
@@ -57,11 +62,13 @@ struct Ping {
     ahead: f64,
     /// For how long since then the link has been [silent](Window::note_silence).
     silence: Duration,
+    /// For how long since then the gateway has been held up.
+    held: Duration,
 }
 
 impl Default for Window {
     fn default() -> Window {
-        let (unread, used, ping, read, unhindered, rate, late_pings, is_limited, waiting) =
+        let (unread, used, ping, read, unhindered, held, rate, late_pings, is_limited, waiting) =
             Default::default();
         let (size, path, target) = (BURST_BYTES, LONGEST_TARGET, LONGEST_TARGET);
         Window {
@@ -73,6 +80,7 @@ impl Default for Window {
             unhindered,
             path,
             target,
+            held,
             rate,
             late_pings,
             is_limited,
@@ -100,7 +108,7 @@ impl Window {
     /// have come far ahead of a pong.
     pub fn is_narrow(&self, heard: Instant) -> bool {
         (self.is_limited && self.holds_calls())
-            || self.ping.as_ref().is_some_and(|ping| heard.since(ping.sent) > 3 * self.target)
+            || self.ping.as_ref().is_some_and(|ping| heard.since(ping.sent) > 3 * self.target + ping.held)
     }
 
     pub fn note_call(&mut self, number: u64, bytes: usize) {
@@ -115,7 +123,7 @@ impl Window {
     }
 
     pub fn note_ping(&mut self, now: Instant) {
-        self.ping = Some(Ping { sent: now, ahead: self.used, silence: Duration::ZERO });
+        self.ping = Some(Ping { sent: now, ahead: self.used, silence: Duration::ZERO, held: Duration::ZERO });
     }
 
     /// Takes in that the link has brought nothing for so long, and not because other links have taken its turn.
@@ -123,9 +131,18 @@ impl Window {
         self.ping.iter_mut().for_each(|ping| ping.silence += span);
     }
 
-    /// Takes in the answer to the last ping. No more than `longest_path` of its round trip is put down to the path.
-    pub fn note_pong(&mut self, now: Instant, round_trip: Duration, longest_path: Duration) {
-        let (ahead, silence) = self.ping.take().map_or_else(Default::default, |it| (it.ahead, it.silence));
+    /// Takes in that the gateway has been held up from the time at which it was `due` to run until now.
+    pub fn note_hold_up(&mut self, due: Instant, now: Instant) {
+        self.ping.iter_mut().for_each(|ping| ping.held += now.since(due.max(ping.sent)));
+    }
+
+    /// Takes in the answer to the last ping, which `took` so long, at a node whose thread has this `lag`. No more than
+    /// `longest_path` of that is put down to the path.
+    pub fn note_pong(&mut self, now: Instant, took: Duration, lag: Duration, longest_path: Duration) {
+        let (ahead, silence, held) =
+            self.ping.take().map_or_else(Default::default, |it| (it.ahead, it.silence, it.held));
+        let round_trip = took.saturating_sub(held + lag);
+        self.held = (took - round_trip).max(self.held.mul_f64(KEPT)).min(LONGEST_TARGET);
         let (since, read) = std::mem::replace(&mut self.read, (now, 0.0));
         // A narrow link keeps bringing bytes, but a path becomes longer only by a silence. If that was missed, the window closes
         // until a ping has next to nothing ahead of it.
@@ -135,12 +152,12 @@ impl Window {
             true => longest_path,
         });
         if round_trip < self.path + QUEUE / 2 {
-            self.unhindered = now - round_trip;
+            self.unhindered = now - took;
         }
-        let has_lengthened = self.path > self.target;
+        let has_lengthened = self.path + (took - round_trip) > self.target;
         self.target = LONGEST_TARGET.min(2 * self.path + QUEUE);
         let per_second = |bytes: f64, time: Duration| bytes / time.max(SHORTEST_PROOF).as_secs_f64();
-        let (shown, is_late) = (per_second(ahead, round_trip), round_trip > self.target);
+        let (shown, is_late) = (per_second(ahead, took), round_trip > self.target);
         self.rate = match self.is_limited {
             // Answers differ in size, so a single ping would make the window swing between a long queue and an idle link.
             true => {
@@ -152,7 +169,7 @@ impl Window {
         };
         self.late_pings = if is_late { self.late_pings + 1 } else { 0 };
         self.is_limited = is_late || (self.is_limited && self.holds_calls() && !has_lengthened);
-        let carried = self.rate * self.target.as_secs_f64();
+        let carried = self.rate * (self.target + 2 * self.held).as_secs_f64();
         self.size = match self.is_limited {
             true => LEAST_BYTES.max(carried * KEPT.powi(self.late_pings)),
             // On a long path, the target alone would only double it with each ping.

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use quorate_call::{Library, Method, Order};
-use quorate_protocol::GroupId;
+use quorate_protocol::{GroupId, Tenant};
 use quorate_route::{WRITE_LIFE, WriteLife};
 use rand::{Rng, random_range};
 use tokio::task::{JoinHandle, spawn_local};
@@ -24,6 +24,10 @@ const COMMIT_BYTES: usize = 1500;
 const PATIENCE: Duration = Duration::from_secs(10);
 const PAUSES: Range<u64> = 50..250;
 
+/// Only the first of these projects is watched.
+const WATCHED: Tenant = Tenant(1);
+const FLOODING: Tenant = Tenant(2);
+
 /// All calls of a run, by their numbers.
 #[derive(Default)]
 pub struct Record {
@@ -37,6 +41,7 @@ pub struct Record {
 struct Call {
     gateway: usize,
     is_commit: bool,
+    project: Tenant,
     began: Instant,
     /// When it has ended, and how.
     end: Option<(Instant, Told)>,
@@ -75,6 +80,10 @@ impl Record {
         *effects = Some((Instant::now(), 1 + effects.map_or(0, |(_, count)| count)));
     }
 
+    pub fn project_of(&self, call: usize) -> Tenant {
+        self.calls.borrow()[call].project
+    }
+
     pub fn trace(&self) -> u64 {
         self.trace.borrow().finish()
     }
@@ -97,7 +106,7 @@ impl Record {
 
     fn summary(&self, gateways: Range<usize>, since: Instant) -> Summary {
         let calls = self.calls.borrow();
-        let ended = calls.iter().filter(|it| gateways.contains(&it.gateway));
+        let ended = calls.iter().filter(|it| gateways.contains(&it.gateway) && it.project == WATCHED);
         let ended = Vec::from_iter(ended.filter_map(|it| Some((it, it.end.filter(|end| end.0 >= since)?))));
         let count = |holds: fn(Told) -> bool| ended.iter().filter(|(_, end)| holds(end.1)).count();
         let reads = ended.iter().filter(|(it, end)| !it.is_commit && matches!(end.1, Told::Done { .. }));
@@ -144,10 +153,22 @@ impl Rig {
         let (is_commit, began) = (rand::random_ratio(1, CALLS_FOR_A_COMMIT), Instant::now());
         spawn_local(async move {
             while began.elapsed() < PATIENCE
-                && !matches!(rig.call(gateway, group, is_commit).await, Told::Done { .. })
+                && !matches!(rig.call(gateway, WATCHED, group, is_commit).await, Told::Done { .. })
                 && !rig.record.are_failures_final.get()
             {
                 sleep(Duration::from_millis(random_range(PAUSES))).await;
+            }
+        });
+    }
+
+    /// Has another project send one group of a wide commit after another, for the rest of the run.
+    pub fn flood(self: &Rc<Self>, gateway: usize) {
+        let rig = self.clone();
+        spawn_local(async move {
+            loop {
+                let group = GroupId(rand::random());
+                let _place = rig.gateways[gateway].cluster.pace_wide(FLOODING, group).await;
+                rig.call(gateway, FLOODING, group, true).await;
             }
         });
     }
@@ -161,10 +182,10 @@ impl Rig {
         summary
     }
 
-    async fn call(&self, gateway: usize, group: GroupId, is_commit: bool) -> Told {
+    async fn call(&self, gateway: usize, project: Tenant, group: GroupId, is_commit: bool) -> Told {
         let (Record { calls, trace, .. }, began) = (&*self.record, Instant::now());
         let number = calls.borrow().len();
-        calls.borrow_mut().push(Call { gateway, is_commit, began, end: None, effects: None });
+        calls.borrow_mut().push(Call { gateway, is_commit, project, began, end: None, effects: None });
         let (method, bytes, limit) = match is_commit {
             true => (Method::Commit, COMMIT_BYTES, Limit::Write(WriteLife::begin(|| began + WRITE_LIFE))),
             false => (Method::Lookup, READ_BYTES, Limit::Read(began + WRITE_LIFE)),

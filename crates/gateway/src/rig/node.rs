@@ -8,7 +8,7 @@ use std::time::Duration;
 use quorate_admission::{Class, Request as Work, Settings};
 use quorate_call::wire::{self, Head, Pong, Preface, Reply, Request, Welcome};
 use quorate_call::{Answer, Message, Order};
-use quorate_protocol::{Instant, NodeId, Tenant};
+use quorate_protocol::{Instant, NodeId};
 use quorate_transport::frame::{Connection, Inbox, Outbox};
 use quorate_transport::uptime;
 use quorate_turn::admission::{Admission, ControllerCell};
@@ -52,6 +52,8 @@ struct Worker {
     admission: Admission,
     /// It carries microseconds of work.
     core: Way,
+    /// When its last turn ended, and how long a message would have waited for that.
+    last_turn: Cell<(Instant, Duration)>,
 }
 
 impl Node {
@@ -60,7 +62,7 @@ impl Node {
         let of_node = ControllerCell::new(&settings);
         let worker = |_| {
             let admission = Admission { own: ControllerCell::new(&settings), node: of_node.clone() };
-            let worker = Rc::new(Worker { admission, core: Way::default() });
+            let worker = Rc::new(Worker { admission, core: Way::default(), last_turn: Cell::default() });
             spawn_local(worker.clone().take_turns());
             worker
         };
@@ -167,11 +169,14 @@ impl Node {
         let partition = group.shard(super::SHARDS).partition(super::PARTITIONS);
         let worker = &self.workers[partition.index() % self.workers.len()];
         let deadline = std::time::Instant::now() + expires.since(uptime());
-        let _permit =
-            match worker.admission.admit(Work::new(Class::Call, Tenant(1)).costing(1).by(deadline)).await {
-                Ok(permit) => permit,
-                Err(rejected) => return Answer::refusal(Status::unavailable(rejected.to_string())),
-            };
+        let _permit = match worker
+            .admission
+            .admit(Work::new(Class::Call, self.record.project_of(call)).costing(1).by(deadline))
+            .await
+        {
+            Ok(permit) => permit,
+            Err(rejected) => return Answer::refusal(Status::unavailable(rejected.to_string())),
+        };
         worker.core.carry(if order.method.writes() { TO_COMMIT } else { TO_READ }).await;
         if uptime() >= expires {
             return Answer::refusal(Status::deadline_exceeded("its time is over"));
@@ -194,7 +199,9 @@ impl Node {
 
     fn pong(&self, worker: &Worker) -> Pong {
         let (active_workers, is_overloaded) = (self.shape.workers, worker.admission.is_overloaded());
-        Pong { clock: uptime(), running_time: Some(1), active_workers, is_overloaded, ..Pong::default() }
+        let (ended, took) = worker.last_turn.get();
+        let lag = if uptime().since(ended) <= 2 * took { took } else { Duration::ZERO };
+        Pong { clock: uptime(), running_time: Some(1), active_workers, is_overloaded, lag, ..Pong::default() }
     }
 }
 
@@ -207,7 +214,9 @@ impl Worker {
                 cell.needs_attention.notified().await;
             }
             sleep(TURN).await;
+            let began = uptime();
             self.core.carry(0).await;
+            self.last_turn.set((uptime(), uptime().since(began)));
             cell.act(|controller, now| {
                 controller.next_turn(now);
                 controller.tick(now);

@@ -51,3 +51,34 @@ fn twice_and_five_times_the_saturation_keep_the_rate_and_leave_no_backlog() {
         })
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue 6602:")]
+fn known_issue_6602_the_calls_that_are_served_are_quick_from_the_sixth_second_of_an_overload() {
+    for load in [2.0, 5.0] {
+        at_one_node(async |rig| {
+            rig.watch_at(load, 6).await;
+            let overloaded = rig.watch_at(load, 4).await;
+            assert!(overloaded.done_per_second > 0.9 * SATURATION, "{overloaded:?}");
+            assert!(overloaded.reads[1] < 600, "known issue 6602: {overloaded:?}");
+        })
+    }
+}
+
+/// Bugs 3124 and 5860. On each of 32 connections, another project has as many groups of a wide commit under way as a gateway allows.
+#[test]
+fn a_flood_of_wide_commits_uses_a_nodes_cores_and_hardly_delays_a_quiet_project() {
+    for cores in [1.0, 4.0] {
+        Rig::run(0, Shape::SMALL, async |rig| {
+            rig.nodes[0].starve(cores);
+            let _clients = rig.offer(0, 80.0);
+            let alone = rig.watch(0..1, 2).await;
+            (0..32 * crate::calls::PARTS_AT_ONCE).for_each(|_| rig.flood(0));
+            let (before, beside) = (rig.nodes[0].calls.get(), rig.watch(0..1, 8).await);
+            let share = (rig.nodes[0].calls.get() - before) as f64 / 8.0 / (cores * 3300.0);
+            println!("the flood has used {share:.2} of the cores");
+            assert!(beside.failed == 0 && beside.reads[0] <= alone.reads[0] + 15, "{alone:?} {beside:?}");
+            assert!(share > 0.8, "the flood has used only {share} of the cores");
+        })
+    }
+}

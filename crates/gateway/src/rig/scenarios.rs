@@ -87,8 +87,8 @@ fn seventy_five_gateways_lose_no_call_when_one_region_of_a_hundred_and_eighty_no
 }
 
 /// The first gateway's access to the network carries only this part of its load for a while. All that it allows must be done,
-/// and quickly. No commit may end in doubt, and soon afterwards all must be as before.
-fn check_narrow_link(shape: Shape, rate: f64, part: f64, seconds: u64, median: u128) {
+/// and quickly. No commit may end in doubt, and soon afterwards all must be as before. Returns the median read.
+fn check_narrow_link(shape: Shape, rate: f64, part: f64, seconds: u64, median: u128) -> u128 {
     Rig::run(0, shape, async |rig| {
         let _clients = rig.offer(0, rate);
         rig.watch(0..1, 2).await;
@@ -101,6 +101,7 @@ fn check_narrow_link(shape: Shape, rate: f64, part: f64, seconds: u64, median: u
         assert!(narrow.done_per_second > 0.85 * rate * part && narrow.reads[0] <= median, "{narrow:?}");
         assert_eq!(narrow.in_doubt, 0);
         assert!(after.failed == 0 && after.reads[1] <= 200, "{after:?}");
+        narrow.reads[0]
     })
 }
 
@@ -122,23 +123,42 @@ fn so_is_one_that_carries_only_a_fifth_of_the_load() {
 }
 
 #[test]
+#[should_panic(expected = "known issue 2700:")]
+fn known_issue_2700_calls_are_quick_on_a_link_that_carries_only_a_fifth_of_the_load() {
+    let median = check_narrow_link(MEDIUM, 3000.0, 0.2, 6, 1000);
+    assert!(median <= 200, "known issue 2700: the median read has taken {median} ms");
+}
+
+/// Makes all of the first gateway's paths so much longer, which must fail no call. Returns by how many milliseconds the slower
+/// reads exceed that, once they have had some seconds to settle.
+fn excess_on_a_longer_path(shape: Shape, rate: f64, millis: u64, is_home_dead: bool, seconds: u64) -> u128 {
+    Rig::run(0, shape, async |rig| {
+        let _clients = rig.offer(0, rate);
+        rig.nodes.iter().filter(|it| is_home_dead && it.id.region.index() == 0).for_each(|it| it.kill());
+        let before = rig.watch(0..1, 3).await;
+        rig.gateways[0].access.lengthen(millis);
+        let (first, later) = (rig.watch(0..1, seconds).await, rig.watch(0..1, 2).await);
+        assert_eq!([before.failed, first.failed, later.failed], [0; 3]);
+        later.reads[1].saturating_sub(millis.into())
+    })
+}
+
+#[test]
 fn a_path_that_suddenly_becomes_longer_is_not_taken_for_a_narrow_one() {
-    for (shape, rate, millis, is_home_dead) in [
-        (Shape::SMALL, 7000.0, 500, false),
-        (Shape::SMALL, 7000.0, 110, true),
-        (MEDIUM, 7000.0, 500, true),
-        (MEDIUM, 300.0, 1000, false),
-    ] {
-        Rig::run(0, shape, async |rig| {
-            let _clients = rig.offer(0, rate);
-            rig.nodes.iter().filter(|it| is_home_dead && it.id.region.index() == 0).for_each(|it| it.kill());
-            let before = rig.watch(0..1, 3).await;
-            rig.gateways[0].access.lengthen(millis);
-            let (first, later) = (rig.watch(0..1, 6).await, rig.watch(0..1, 2).await);
-            assert_eq!([before.failed, first.failed, later.failed], [0; 3]);
-            assert!(later.reads[1] <= u128::from(millis) + 150, "{later:?}");
-        });
-    }
+    let excesses = [
+        excess_on_a_longer_path(Shape::SMALL, 7000.0, 500, false, 4),
+        excess_on_a_longer_path(Shape::SMALL, 7000.0, 110, true, 4),
+        excess_on_a_longer_path(MEDIUM, 7000.0, 500, true, 6),
+        excess_on_a_longer_path(MEDIUM, 300.0, 1000, false, 4),
+    ];
+    assert!(excesses.iter().all(|&it| it <= 150), "{excesses:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue 2700:")]
+fn known_issue_2700_longer_paths_to_many_stand_ins_settle_in_four_seconds() {
+    let excess = excess_on_a_longer_path(MEDIUM, 7000.0, 500, true, 4);
+    assert!(excess <= 150, "known issue 2700: reads still wait for {excess} ms");
 }
 
 /// Its region never falls silent, and no other region can stand in.
@@ -150,7 +170,7 @@ fn nor_is_the_path_to_one_node_of_several() {
             rig.nodes[3..].iter().for_each(|node| node.kill());
             rig.watch(0..1, 1).await;
             rig.nodes[0].access.lengthen(millis);
-            let (first, later) = (rig.watch(0..1, 6).await, rig.watch(0..1, 2).await);
+            let (first, later) = (rig.watch(0..1, 4).await, rig.watch(0..1, 2).await);
             assert_eq!([first.failed, later.failed], [0; 2]);
             assert!(later.reads[1] <= u128::from(millis) + 150, "{later:?}");
         });
@@ -192,6 +212,28 @@ fn windows_open_although_the_gateway_is_held_up_all_the_time() {
     });
 }
 
+/// Bug 6600. The gateway has its core only for moments, and loses it for up to so many milliseconds between them.
+#[test]
+fn a_gateway_that_loses_its_core_in_fits_holds_no_call_back() {
+    for (shape, longest) in
+        [(MEDIUM, 30), (MEDIUM, 60), (Shape { gateways_per_region: 1, ..Shape::PEAK }, 60)]
+    {
+        Rig::run(0, shape, async |rig| {
+            let _clients = rig.offer(0, 8000.0);
+            rig.watch(0..1, 1).await;
+            spawn_local(async move {
+                loop {
+                    quorate_virtual_time::hold_up(Duration::from_millis(random_range(1..=longest)));
+                    sleep(Duration::from_millis(random_range(0..2))).await;
+                }
+            });
+            let starved = rig.watch(0..1, 10).await;
+            // The rig's nodes and pipes stand still too, so a call meets several fits.
+            assert!(starved.failed == 0 && starved.reads[1] <= 5 * u128::from(longest), "{starved:?}");
+        });
+    }
+}
+
 #[test]
 fn a_burst_on_a_wide_link_waits_for_credit_only_for_a_moment() {
     Rig::run(0, Shape::SMALL, async |rig| {
@@ -210,7 +252,7 @@ fn the_calls_that_a_starved_node_has_no_time_for_go_abroad_and_none_fails() {
         rig.nodes[0].starve(0.1);
         let (first, later) = (rig.watch(0..1, 4).await, rig.watch(0..1, 4).await);
         assert_eq!([first.failed, later.failed], [0; 2]);
-        assert!(later.reads[1] <= 300, "{later:?}");
+        assert!(later.reads[1] <= 200, "{later:?}");
     });
 }
 

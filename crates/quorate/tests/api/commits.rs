@@ -396,6 +396,32 @@ async fn only_the_same_mutations_are_a_copy_of_a_commit_however_they_are_encoded
     ask(2).await;
 }
 
+/// The home's answers are lost, and the node that was called is flooded with large commits, so it may refuse any further step.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_commit_that_may_have_reached_its_home_is_not_refused_as_a_new_call() {
+    let running = Running::start(|options| options.partitions = Some(1)).await;
+    let (home, other) = (Client::plain(&running.nodes[0]), Client::plain(&running.nodes[3]));
+    let (a, b) = (running.nodes[0].region, running.nodes[3].region);
+    for (mailbox, floods) in [("calm", 0), ("flooded", 120)] {
+        let counter = &format!("{mailbox}/count");
+        let mutations = [deletes(mailbox, 6000), vec![add(counter, 1)]].concat();
+        let transaction = &patiently(async || home.begin().await).await.unwrap();
+        running.demo.inject(Fault::Cut { a, b, one_way: true }).await.unwrap();
+        let mut flood = JoinSet::new();
+        for (other, batch) in std::iter::repeat_n((other.clone(), deletes("archive", 3000)), floods) {
+            flood.spawn(async move { while other.commit(None, &batch).await.is_ok() {} });
+        }
+        let answer = other.commit(Some(transaction), &mutations).await;
+        flood.shutdown().await;
+        running.demo.inject(Fault::Heal).await.unwrap();
+        let count = patiently(async || home.get(None, counter).await).await.unwrap();
+        match answer {
+            Ok(_) => assert_eq!(count, 1),
+            Err(refusal) => assert!(count == 0 || !says_nothing_happened(&refusal), "{refusal}"),
+        }
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn cancelled_calls_waste_no_blocks_of_ids() {
     let running = Running::start(|options| options.partitions = Some(1)).await;
