@@ -104,9 +104,11 @@ impl<N: Nodes> Call<'_, N> {
         timeout_at(self.end.into(), room.acquire_many(bytes.min(UPLOAD_BYTES) as u32)).await.ok()?.ok()
     }
 
-    /// The same for one group of a wide commit.
+    /// Waits until one group of a wide commit has its turn. A commit that ran out of time would be left half done, so after a
+    /// quarter of what is left the group is sent anyway.
     pub async fn await_place(&self, group: GroupId) -> impl Sized {
-        timeout_at(self.end.into(), self.nodes.pace_wide(tenant_of(self.database[0].as_bytes()), group)).await
+        let last = self.within(self.end.saturating_duration_since(self.nodes.now()) / 4);
+        timeout_at(last.into(), self.nodes.pace_wide(tenant_of(self.database[0].as_bytes()), group)).await
     }
 
     /// Fails unless the gateway's token has a right to the project. Only nodes know that, so one is sent a lookup of no keys.
