@@ -15,7 +15,7 @@ So that run cannot tell starvation from this bug, and **it does not show that bu
 
 A flood of commits of 500 groups took [a quiet project's median read from 1 ms to 129 to 200](../speed/overload-at-a621a51b.md#a-flood-beside-a-quiet-project). Each commit sends 256 groups at once, so 32 connections put 8,192 calls into the link, the turn and the queue that the quiet project's calls pass too.
 
-Now those groups wait in the gateway, and each project has a window of them for each node, which follows that node's pings. It has no rate, so an import still fills an idle node. Commits of up to 16 groups pass it by.
+Now those groups wait in the gateway, and each project has a window of them for each node, which follows that node's pings. It has no fixed rate. Commits of up to 16 groups pass it by.
 
 | In the rig, with a node of one core | The quiet project's read p50 and p99, ms | The flood's part of the core |
 |---|---|---|
@@ -24,7 +24,15 @@ Now those groups wait in the gateway, and each project has a window of them for 
 | The same with at least 128 | 23, 28 | All |
 | **Pings may wait for 7.5 ms** | 11, 19 | All, and 95% of four cores |
 
-We first blamed the least window for the 23 ms, but a read passes the core's queue more often than a ping does. The cost is that an import into nodes that are busy anyway gets only 128 groups in a round trip at each.
+On real processes, 32 connections flooded a gateway for 8 s, and each region had one core of a very busy machine. The builds ran in turn. Alone, the quiet project's median write took 68 ms, and its read 1.
+
+| | `b299f29f` | `48466a72` | With the window |
+|---|---|---|---|
+| Its median write, ms | 79 | 279; 604 | 86; 83 |
+| Its median read | 4 | 60; 240 | 5; 5 |
+| The flood's groups a second | 1,611 | 7,572; 5,628 | 4,123; 3,960 |
+
+So the import pays with a third of its speed, also when it has no neighbour. We first blamed the least window for the 23 ms, but a read passes the core's queue more often than a ping does. An import into nodes that are busy anyway gets only 128 groups in a round trip at each.
 Wide commits that call a node directly, and expensive reads, are as before, and have no test.
 
 **The test** is `a_flood_of_wide_commits_uses_a_nodes_cores_and_hardly_delays_a_quiet_project`.
