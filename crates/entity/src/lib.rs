@@ -50,6 +50,7 @@ mod check;
 mod codec;
 pub mod due;
 mod error;
+pub mod feed;
 mod given_up;
 mod head;
 mod index;
