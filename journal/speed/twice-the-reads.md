@@ -53,7 +53,18 @@ But such reads would wait outside admission control, count as reads under a leas
 
 ## Measured
 
-**The factor of two is not shown yet for what was built.** It does more than the trial did, such as the call's trace, so expect less than the trial's figures. `scripts/most_reads.py --server BINARY` measures it on 14 quiet cores, and with `--direct` the direct reads.
+**It is 1.6 to 1.8 times the reads, and misses the factor of two.** `scripts/most_reads.py --first 130000` ran `b299f29f` and `6f82e568` in turn, three times, on a quiet machine of AMD EPYC cores. Both were built with `--release`. Five nodes and five gateways had four cores, and 20,000 users. No answer was wrong.
+
+| | `b299f29f` | `6f82e568` |
+|---|---|---|
+| Most reads a second, with a p99 under 100 ms | 39,000; 143,000; 130,000 | 230,000 each time |
+| Node + gateway there, µs | 64 + 28; 13.5 + 12.8; 14.5 + 13.4 | 7.2 + 9.1; 7.1 + 9.1; 7.1 + 9.1 |
+| A direct read at 54,000 a second, on four other cores, µs | 67, 67, 66 | 69, 70, 70 |
+
+- The old code's 39,000 is a run whose p99 was over 100 ms at every higher step, so we compare with the other two. Steps are a tenth apart, and the new code's next one, 253,000, had p99s of 186 to 695 ms.
+- **The node's part halved, by kept answers.** Without writes nearly every read finds one, which flatters them.
+- **The gateway's part fell only by three tenths, by the short way,** where the trial had reached 7.6 µs. It keeps the call's trace, its limits and its metrics, about twenty readings of the clock, and the general search for a node. We have no profile of it on a quiet machine. At 16 µs, a read is 1.35 times its roofline.
+- **Direct reads gained nothing, and cost about 5% more at that rate.** Their node now also looks for the group at its port, and the other changes of version 14 are in that figure too. Neither version kept their p99 under 200 ms there, so their most was not found.
 
 **What failed in measuring.** On a machine whose other cores were compiling, a sudden 50,000 reads a second put both versions into a state in which reads took seconds and cost a node 45 µs. Once a node is behind, it sends half of each round's reads the general way, and their old stamps need barriers. So the script raises its load gradually.
 Valgrind crashes at the program's start, so we have no counts of instructions.
