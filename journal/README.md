@@ -96,6 +96,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A transaction takes effect at most once, whatever the clocks say](transactions/at-most-once-without-clocks.md). How long outcomes are kept, without trusting a clock.
 - [What has changed since a version](transactions/changed-since.md). Queries of `__version__` and `__deleted__` let a device synchronise without a counter that conflicts.
 - [Crates for routing and transactions](transactions/crates-for-routing-and-transactions.md). Nodes, gateways and the simulator share that code.
+- [Declared indexes over all groups lie on the disk](transactions/declared-indexes-over-all-groups.md)
 - [Deletions are remembered by time, and a group can be erased](transactions/deletions-by-time-and-erasure.md)
 - [Every path that answers or checks a read](transactions/every-path-of-a-read.md). Which function proves each answer current, confirmed and free of locks.
 - [Expiry, and the lists of groups that are due](transactions/expiry-and-the-due-lists.md)

@@ -33,6 +33,9 @@ const Indexes = `indexes:
       - name: colour
       - name: value
         direction: desc
+  - {kind: Item, properties: [{name: colour}]}
+  - {kind: Item, properties: [{name: value}]}
+  - {kind: Item, properties: [{name: colour, direction: desc}, {name: value, direction: desc}]}
 `
 
 // Hostile, in a group's name, puts the group in the hostile clients' project.

@@ -9,6 +9,7 @@
 //! | `i` number \[ancestor\] values path | an [index row](crate::index::Row), local to a replica |
 //! | `i` number 0 path | the one index row of an [outsized](crate::index::Profile::has_outsized) entity |
 //! | `i` number 1 step time path | a row of the index by which entities [expire](crate::due) |
+//! | `i` number 3 … | a row of an index for queries without an ancestor, which ends with a [`GlobalKey`](crate::GlobalKey) |
 //! | `l` number | what the group's [intent](crate::Intent) makes of one entity |
 //! | `m` sender | the position of the last [letter](crate::queue) that has come from that group |
 //! | `n` number | a letter that the intent sends |

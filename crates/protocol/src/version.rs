@@ -46,6 +46,8 @@ pub enum Feature {
     VersionOffsets,
     /// The map has policies for expiry, and groups have their indexes.
     Expiry,
+    /// Groups and stores have the declared indexes for queries without an ancestor.
+    GlobalIndexes,
 }
 
 impl Feature {

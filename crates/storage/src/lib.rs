@@ -24,6 +24,7 @@ mod error;
 mod flips;
 mod folder;
 mod following;
+mod global;
 mod group;
 mod limits;
 mod listed;
@@ -53,6 +54,7 @@ pub use folder::{
     KeptStore, NOWHERE, check_store, check_user, delete_kept_stores, kept_stores, preserve_kept_stores,
     read_label, set_aside, store_folder, unprivileged_owner, write_label,
 };
+pub use global::Unlisted;
 pub use group::view::{Checksum, View};
 pub use limits::Options;
 pub use past::{Milestone, Replay, log_digest_after};

@@ -1,4 +1,4 @@
-//! Sorted sets of keys that span a shard's groups, such as its [due lists](crate::due).
+//! Sorted sets of keys that span a shard's groups, which are its [due lists](crate::due) and its [indexes over all groups](crate::global).
 //!
 //! They follow from the groups' rows, and change with those under the partition's lock. So they need no records in the log: a replay
 //! makes their keys again. A checkpoint writes them to the family `meta`, after all keys that a start reads.
@@ -52,6 +52,7 @@ pub fn first_keys(
     most: usize,
 ) -> Result<Vec<Vec<u8>>> {
     let (mut found, skipped) = (Vec::new(), layout::listed_key(shard, &[]).len());
+    let mut at_once = CHANGES_AT_ONCE.min(most);
     while found.len() < most && !range.is_empty() {
         let memory = parts.memory(shard.partition(parts.format.partitions));
         let (mut changes, mut end, mut tables) =
@@ -59,7 +60,7 @@ pub fn first_keys(
         for set in memory.change_sets().filter_map(|set| set.shards.get(&shard)) {
             let mut own = within(&set.listed, &range.start..&end, false);
             own.by_ref()
-                .take(CHANGES_AT_ONCE)
+                .take(at_once)
                 .for_each(|(key, &is_put)| _ = changes.entry(key.clone()).or_insert(is_put));
             end = own.next().map_or(end, |(next, _)| next.clone());
             if set.is_cleared {
@@ -84,7 +85,7 @@ pub fn first_keys(
                 .within(Reach::Disk)
                 .scan(Family::Meta, span, false, &mut |key, value| Ok(visit(&key[skipped..], value)))
         })?;
-        range.start = end;
+        (range.start, at_once) = (end, CHANGES_AT_ONCE.min(2 * at_once));
     }
     Ok(found)
 }

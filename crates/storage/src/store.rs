@@ -33,6 +33,17 @@ pub struct Store {
     cache: Arc<CacheBudget>,
 }
 
+/// See [`Store::is_confirmed`].
+pub(crate) fn is_confirmed(parts: &Parts, view: &View) -> Result<bool> {
+    let (group, state) = (view.group(), view.record().state);
+    let memory = parts.memory_of(group);
+    let (known, tables) = (memory.acceptor_state(group), memory.tables.clone());
+    drop(memory);
+    let confirmed = known.map_or_else(|| tables.within(Reach::Sweep).acceptor_state(group), Ok)?.confirmed;
+    Ok(state.head.applied == Slot(0)
+        || (confirmed.slot, confirmed.digest) == (state.head.applied, state.digest))
+}
+
 impl Store {
     /// Opens the store in `dir`, or makes an empty one, and returns what each partition has saved. After
     /// [`Error::Damaged`], call [`set_aside`](crate::set_aside) and open it again. A store in [`NOWHERE`](crate::NOWHERE) is
@@ -140,14 +151,7 @@ impl Store {
 
     /// Whether this disk knows that the very state in a view has been confirmed.
     pub fn is_confirmed(&self, view: &View) -> Result<bool> {
-        let (group, state) = (view.group(), view.record().state);
-        let memory = self.parts.memory_of(group);
-        let (known, tables) = (memory.acceptor_state(group), memory.tables.clone());
-        drop(memory);
-        let confirmed =
-            known.map_or_else(|| tables.within(Reach::Sweep).acceptor_state(group), Ok)?.confirmed;
-        Ok(state.head.applied == Slot(0)
-            || (confirmed.slot, confirmed.digest) == (state.head.applied, state.digest))
+        is_confirmed(&self.parts, view)
     }
 
     /// [`Disk::load`], with a choice of reach.

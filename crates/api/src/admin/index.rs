@@ -7,7 +7,7 @@ use std::time::Instant;
 use axum::Json;
 use axum::extract::{Query, State};
 use http::StatusCode;
-use quorate_entity::{Catalog, ProjectIndex, Scope};
+use quorate_entity::{ALL_PROJECTS, Catalog, ProjectIndex, Scope};
 use quorate_node::{Error, Node};
 use serde::{Deserialize, Serialize};
 
@@ -38,22 +38,29 @@ pub struct Owner {
     project: Option<String>,
 }
 
+impl Owner {
+    /// The id under which the map has its indexes, as far as they are not in the catalog.
+    fn id(&self) -> &str {
+        self.project.as_deref().unwrap_or(ALL_PROJECTS)
+    }
+}
+
 pub async fn list(
     State(node): State<Arc<Node>>,
     Query(owner): Query<Owner>,
 ) -> Result<Json<Indexes>, Refusal> {
     let deadline = Instant::now() + QUICK_TIMEOUT;
+    let unavailable = |error: Error| (StatusCode::SERVICE_UNAVAILABLE, error.to_string());
+    let own = node.membership().project_indexes(owner.id(), deadline).await.map_err(unavailable)?;
     let catalog = match &owner.project {
-        None => node.membership().catalog(deadline).await,
-        Some(project) => node.membership().project_indexes(project, deadline).await.map(|own| Catalog {
-            indexes: own.iter().map(|own| own.index.clone()).collect(),
-            ..Catalog::default()
-        }),
+        None => node.membership().catalog(deadline).await.map_err(unavailable)?,
+        Some(_) => {
+            Catalog { indexes: own.iter().map(|own| own.index.clone()).collect(), ..Catalog::default() }
+        }
     };
-    let catalog = catalog.map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error.to_string()))?;
     Ok(Json(Indexes {
         names: catalog.indexes.iter().map(ToString::to_string).collect(),
-        yaml: catalog.to_yaml(),
+        yaml: catalog.to_yaml_with(&own),
     }))
 }
 
@@ -62,29 +69,26 @@ pub async fn change(
     Query(owner): Query<Owner>,
     Json(change): Json<IndexChange>,
 ) -> Result<Json<Indexes>, Refusal> {
-    let (added, dropped) = match change {
-        IndexChange::Apply(yaml) => (Catalog::from_yaml(&yaml).map_err(bad_request)?, Vec::new()),
-        IndexChange::Drop(names) => (Catalog::default(), names),
+    let (yaml, dropped) = match change {
+        IndexChange::Apply(yaml) => (yaml, Vec::new()),
+        IndexChange::Drop(names) => (String::new(), names),
     };
-    let edit = |catalog: &mut Catalog| {
-        catalog.indexes.extend(added.indexes.iter().cloned());
-        catalog.indexes.retain(|index| !dropped.contains(&index.to_string()));
-    };
-    let edit_own = |own: &mut BTreeSet<ProjectIndex>| {
-        own.extend(
-            added.indexes.iter().map(|index| ProjectIndex { index: index.clone(), has_ancestor: true }),
-        );
+    let added = Catalog::from_yaml(&yaml).map_err(bad_request)?;
+    let without_ancestor = Catalog::without_ancestor(&yaml).map_err(bad_request)?;
+    owner.project.iter().try_for_each(|project| Scope::new(project, "").map(drop)).map_err(bad_request)?;
+    let edit = |catalog: &mut Catalog, own: &mut BTreeSet<ProjectIndex>| {
+        let indexes = added.indexes.iter().cloned();
+        if owner.project.is_some() {
+            own.extend(indexes.map(|index| ProjectIndex { index, has_ancestor: true }));
+        } else {
+            catalog.indexes.extend(indexes);
+            catalog.indexes.retain(|index| !dropped.contains(&index.to_string()));
+        }
+        own.extend(without_ancestor.iter().cloned());
         own.retain(|own| !dropped.contains(&own.index.to_string()));
     };
     let deadline = Instant::now() + 2 * QUICK_TIMEOUT;
-    let changed = match &owner.project {
-        None => node.membership().change_catalog(edit, deadline).await,
-        Some(project) => {
-            Scope::new(project, "").map_err(bad_request)?;
-            node.membership().change_project_indexes(project, edit_own, deadline).await
-        }
-    };
-    changed.map_err(unchanged)?;
+    node.membership().change_indexes(owner.id(), edit, deadline).await.map_err(unchanged)?;
     list(State(node), Query(owner)).await
 }
 

@@ -85,10 +85,10 @@ impl Call<'_> {
         if let Some(pass) = self.pass {
             pass.confirm(deadline).await?;
         }
-        let change = |all: &mut BTreeSet<_>| {
+        let change = |_: &mut _, all: &mut BTreeSet<_>| {
             _ = if is_wanted { all.insert(index.clone()) } else { all.remove(&index) }
         };
-        membership.change_project_indexes(project, change, deadline).await.map_err(|error| match error {
+        membership.change_indexes(project, change, deadline).await.map_err(|error| match error {
             Error::Invalid(why) => invalid(why),
             error => {
                 Status::unavailable(format!("{error}. The change may have been made. It is safe to repeat."))

@@ -75,6 +75,8 @@ impl Page {
         let left = crate::tls::time_left(node).map_or(f64::NAN, |(left, _)| left.as_secs() as f64);
         let help = "The time until the first certificate in this node's files expires. NaN without TLS.";
         self.one("certificate_seconds_left", help, left);
+        let help = "The groups that every query of a declared index without an ancestor must search, since they have just changed.";
+        self.one("pending_groups", help, node.store().pending_groups());
         let sizes = node.store().sizes();
         self.by("disk_bytes", "The store's files.", "part", [("tables", sizes.tables), ("log", sizes.log)]);
         let space = node.disk_space().await;

@@ -39,7 +39,7 @@ struct File {
 #[serde(deny_unknown_fields)]
 struct Declaration {
     kind: String,
-    /// Every index lies within a group, so this setting changes nothing.
+    /// Unless this says yes, the index serves queries without an ancestor too.
     #[serde(default)]
     ancestor: serde_norway::Value,
     #[serde(default)]
@@ -69,20 +69,34 @@ enum Direction {
 impl Catalog {
     /// Reads and checks a file in the format of Datastore's `index.yaml`.
     pub fn from_yaml(text: &str) -> Result<Catalog, Invalid> {
-        let file: Option<File> = serde_norway::from_str(text.trim_start_matches('\u{feff}'))
-            .map_err(|error| Invalid::Argument(format!("this is not an index.yaml: {error}")))?;
-        let declared = file.unwrap_or_default().indexes.unwrap_or_default();
         Ok(Catalog {
-            indexes: declared.into_iter().map(Index::try_from).collect::<Result<_, _>>()?,
+            indexes: Declaration::all(text)?.into_iter().map(Index::try_from).collect::<Result<_, _>>()?,
             ..Catalog::default()
         })
     }
 
+    /// Those of such a file's indexes that are for queries without an ancestor too.
+    pub fn without_ancestor(text: &str) -> Result<BTreeSet<ProjectIndex>, Invalid> {
+        let is_global = |it: &Declaration| {
+            let is_yes = |text: &str| ["yes", "y", "true", "on"].contains(&text.to_lowercase().as_str());
+            it.ancestor.as_bool() != Some(true)
+                && !it.ancestor.as_str().is_some_and(is_yes)
+                && it.properties.as_ref().map_or(0, Vec::len) <= super::global::MAX_GLOBAL_PROPERTIES
+        };
+        let declared = Declaration::all(text)?.into_iter().filter(is_global);
+        declared.map(|it| Ok(ProjectIndex { index: it.try_into()?, has_ancestor: false })).collect()
+    }
+
     /// Writes the catalog in the format that [`Catalog::from_yaml`] reads.
     pub fn to_yaml(&self) -> String {
+        self.to_yaml_with(&BTreeSet::new())
+    }
+
+    /// The same, where the indexes that are among these without an ancestor say so.
+    pub fn to_yaml_with(&self, own: &BTreeSet<ProjectIndex>) -> String {
         let declare = |index: &Index| Declaration {
             kind: index.kind.to_string(),
-            ancestor: true.into(),
+            ancestor: (!own.contains(&ProjectIndex { index: index.clone(), has_ancestor: false })).into(),
             properties: Some(
                 index
                     .declared_columns()
@@ -118,6 +132,14 @@ impl Catalog {
     }
 }
 
+impl Declaration {
+    fn all(text: &str) -> Result<Vec<Declaration>, Invalid> {
+        let file: Option<File> = serde_norway::from_str(text.trim_start_matches('\u{feff}'))
+            .map_err(|error| Invalid::Argument(format!("this is not an index.yaml: {error}")))?;
+        Ok(file.unwrap_or_default().indexes.unwrap_or_default())
+    }
+}
+
 impl TryFrom<Declaration> for Index {
     type Error = Invalid;
 
@@ -131,6 +153,9 @@ impl TryFrom<Declaration> for Index {
 }
 
 impl Index {
+    /// What the name of a [global](Index::is_global) one has after that of its declaration.
+    pub const OVER_ALL_GROUPS: &str = " over all groups";
+
     /// Checks the declaration of an index.
     pub(super) fn declared(kind: String, properties: Vec<Sort>) -> Result<Index, Invalid> {
         check_name("an index's kind", &kind)?;
@@ -163,6 +188,10 @@ impl fmt::Display for Index {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let column = |sort: &Sort| format!("{}{}", sort.property, if sort.descending { " desc" } else { "" });
         write!(f, "{}({})", self.kind, self.declared_columns().map(column).collect::<Vec<_>>().join(", "))?;
-        if crate::due::is_for_expiry(self) { f.write_str(" for expiry") } else { Ok(()) }
+        f.write_str(match self {
+            _ if self.is_global() => Index::OVER_ALL_GROUPS,
+            _ if crate::due::is_for_expiry(self) => " for expiry",
+            _ => "",
+        })
     }
 }

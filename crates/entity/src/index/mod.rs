@@ -7,6 +7,7 @@ mod automatic;
 mod catalog;
 mod check;
 pub mod excerpt;
+mod global;
 mod project;
 mod row;
 mod unread;
@@ -16,6 +17,7 @@ pub use automatic::{IndexRequest, has_room_for, make_room, wish_for};
 pub use catalog::Catalog;
 pub use check::{drop_indexes, have_followed, wrong_indexes};
 use compact_str::CompactString;
+pub use global::{ALL_PROJECTS, GlobalKey, OUTSIZED, global_rows};
 pub use project::{IndexMessage, IndexedProperty, ProjectIndex, ProjectIndexes};
 pub use row::{Row, follows, revise};
 use serde::{Deserialize, Serialize};
@@ -27,7 +29,7 @@ pub use upkeep::{carry_indexes, enlist_kind, upkeep};
 pub struct Index {
     /// The kind of the entities.
     pub(crate) kind: CompactString,
-    /// The index serves queries whose ancestor is this many levels below the root. A depth that no key has marks an index for [expiry](crate::due).
+    /// The index serves queries whose ancestor is this many levels below the root. A depth that no key has marks an index for [expiry](crate::due), or [for queries without an ancestor](global).
     pub(crate) depth: u8,
     /// The properties by which the entities are sorted. The last, and only the last, is `__key__`.
     pub(crate) columns: Vec<Sort>,

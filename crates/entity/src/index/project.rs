@@ -24,7 +24,7 @@ pub type ProjectIndexes = BTreeMap<String, BTreeSet<ProjectIndex>>;
 pub struct ProjectIndex {
     /// Its kind and its columns.
     pub index: Index,
-    /// The project's groups are to have it. Otherwise it is only listed, since queries without an ancestor make their own.
+    /// The project's groups are to have it. Otherwise it is for queries without an ancestor: see [`Catalog::add_global_indexes`](super::Catalog::add_global_indexes).
     pub has_ancestor: bool,
 }
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use super::{GroupIndex, Index, Profile, State, excerpt};
+use super::{GroupIndex, Index, Profile, State, excerpt, global};
 use crate::due::{expiry_row, is_for_expiry};
 use crate::indexed::each_value;
 use crate::message::wire::{put_varint, take_bytes, take_varint, varint_size};
@@ -179,8 +179,8 @@ pub(super) fn rows(held: &mut GroupIndex, path: &[u8], entity: &[u8]) -> Result<
     let (keys, profile) = keys(held, path, entity)?;
     held.state.note(profile);
     let only = keys.len() == 1;
-    if is_for_expiry(&held.index) {
-        let value = Row { only, path_length: path.len(), covered: None, is_excerpt: false }.encode();
+    if is_for_expiry(&held.index) || held.index.is_global() {
+        let value = Row { only, path_length: 0, covered: None, is_excerpt: false }.encode();
         return Ok(EntityRows { keys, value });
     }
     let mut excerpt = None;
@@ -201,14 +201,21 @@ fn keys(held: &GroupIndex, path: &[u8], entity: &[u8]) -> Result<(Several, Profi
     if is_for_expiry(&held.index) {
         return Ok((Several::from_iter(expiry_row(held, path, entity)?), Profile::EMPTY));
     }
+    let frame = || global::frame(&held.index, &Stored::parse(entity)?.key()?, path);
+    let frame = held.index.is_global().then(frame).transpose()?;
     let outsized = || {
-        let key = ShortBytes::join(&[&layout::outsized_prefix(held.number), path]);
+        let key = match &frame {
+            Some([front, _, end]) => {
+                ShortBytes::join(&[&layout::index_prefix(held.number), front, &[global::OUTSIZED], end])
+            }
+            None => ShortBytes::join(&[&layout::outsized_prefix(held.number), path]),
+        };
         Ok((Several::from_buf([key]), Profile { has_outsized: true, ..Profile::EMPTY }))
     };
     let mut profile = Profile::EMPTY;
     let Index { depth, columns, .. } = &held.index;
-    let (Some(lineage), Some((by_key, by_values))) = (layout::lineage_at(path, *depth), columns.split_last())
-    else {
+    let lineage = frame.as_ref().map_or_else(|| layout::lineage_at(path, *depth), |[front, ..]| Some(front));
+    let (Some(lineage), Some((by_key, by_values))) = (lineage, columns.split_last()) else {
         return Ok((Several::new(), profile));
     };
     let (stored, meter) = (Stored::parse(entity)?, Meter::allowing(u64::MAX));
@@ -238,6 +245,9 @@ fn keys(held: &GroupIndex, path: &[u8], entity: &[u8]) -> Result<(Several, Profi
             ordered::directed(key, value, sort.descending);
         }
     }
-    keys.iter_mut().for_each(|key| ordered::directed(key, path, by_key.descending));
+    keys.iter_mut().for_each(|key| match &frame {
+        Some([_, root, end]) => [root, end].into_iter().for_each(|part| key.append(part)),
+        None => ordered::directed(key, path, by_key.descending),
+    });
     if keys.iter().all(|key| key.len() <= MAX_BYTES_PER_KEY) { Ok((keys, profile)) } else { outsized() }
 }

@@ -10,7 +10,7 @@
 use bytes::Bytes;
 use quorate_backup::Origin;
 use quorate_cluster::{ClusterMap, FounderTicket, Member, Role, first_holder};
-use quorate_entity::Catalog;
+use quorate_entity::{ALL_PROJECTS, Catalog, Invalid};
 use quorate_protocol::{Batch, NodeId, Partition, Record, RegionId, ReplicaRecord, Saved, Shard, Stamp};
 use quorate_storage::{Error, Store};
 use quorate_worker::Counter;
@@ -53,10 +53,12 @@ impl Plan {
         }
         let catalog = config.indexes.as_ref().map(|path| {
             let text = quorate_transport::read_text(path).map_err(|error| error.to_string());
-            let catalog = text.and_then(|text| Catalog::from_yaml(&text).map_err(|error| error.to_string()));
+            let parse = |text: &str| Ok((Catalog::from_yaml(text)?, Catalog::without_ancestor(text)?));
+            let catalog = text.and_then(|text| parse(&text).map_err(|error: Invalid| error.to_string()));
             catalog.map_err(|error| format!("cannot use the indexes in {}: {error}", path.display()))
         });
-        let mut map = ClusterMap::new(members, cluster.shards, catalog.transpose()?.unwrap_or_default());
+        let (catalog, without_ancestor) = catalog.transpose()?.unwrap_or_default();
+        let mut map = ClusterMap::new(members, cluster.shards, catalog);
         if let Some(seed) = config.seed()? {
             map.catalog.indexes.extend(seed.catalog.indexes);
             map.set_project_indexes(seed.project_indexes);
@@ -68,6 +70,9 @@ impl Plan {
             });
             map.sections.insert(Origin::SECTION.into(), seed.origin.encode());
         }
+        let mut of_projects = map.project_indexes();
+        of_projects.entry(ALL_PROJECTS.into()).or_default().extend(without_ancestor);
+        map.set_project_indexes(of_projects);
         map.check_catalog()?;
         let founders: Vec<_> = map.members().map(|member| (member.id, &member.name)).collect();
         let agreed = postcard::to_stdvec(&(founders, &map.catalog, &map.sections, map.cluster_version))

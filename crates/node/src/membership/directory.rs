@@ -33,6 +33,10 @@ pub fn save_map(store: &Store, map: &ClusterMap) -> Result<(), Error> {
     store.raise_version(map.cluster_version)?;
     store.set_sends_zstd(map.allows(Feature::ZstdPagesAndBackups));
     let mut catalog = quorate_entity::Catalog { of_projects: map.project_indexes(), ..map.catalog.clone() };
+    if map.allows(Feature::GlobalIndexes) {
+        catalog.add_global_indexes(&map.project_indexes());
+    }
+    catalog.of_projects.remove(quorate_entity::ALL_PROJECTS);
     map.expiry().policies.add_indexes(&mut catalog);
     store.set_catalog(catalog)?;
     store.set_local(STORED_AS, &map.encode())

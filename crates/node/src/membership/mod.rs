@@ -186,38 +186,25 @@ impl Membership {
         Ok(self.current_map(deadline).await?.catalog)
     }
 
-    /// Changes the declared indexes. Every node's store follows within seconds. `change` may be called more than once.
-    pub async fn change_catalog(
-        &self,
-        change: impl Fn(&mut Catalog),
-        deadline: Instant,
-    ) -> Result<(), Error> {
-        let change_map = |map: &mut ClusterMap| {
-            let before = map.catalog.clone();
-            change(&mut map.catalog);
-            if map.catalog.indexes.is_subset(&before.indexes) { Ok(()) } else { map.check_catalog() }
-        };
-        self.change_map(deadline, change_map).await
-    }
-
     /// Whether no majority is in reach.
     pub(crate) fn is_cut_off(&self) -> bool {
         self.node.reachability.is_cut_off()
     }
 
-    /// Changes the indexes that one project has declared, as [`Membership::change_catalog`] does the cluster's.
-    pub async fn change_project_indexes(
+    /// Changes the cluster's declared indexes, and those of one project. Every node's store follows within seconds. `change` may be
+    /// called more than once.
+    pub async fn change_indexes(
         &self,
         project: &str,
-        change: impl Fn(&mut std::collections::BTreeSet<ProjectIndex>),
+        change: impl Fn(&mut Catalog, &mut std::collections::BTreeSet<ProjectIndex>),
         deadline: Instant,
     ) -> Result<(), Error> {
         let change_map = |map: &mut ClusterMap| {
             let mut all = map.project_indexes();
             let own = all.entry(project.into()).or_default();
-            let before = own.clone();
-            change(own);
-            let has_grown = !own.is_subset(&before);
+            let before = (map.catalog.indexes.clone(), own.clone());
+            change(&mut map.catalog, own);
+            let has_grown = !map.catalog.indexes.is_subset(&before.0) || !own.is_subset(&before.1);
             map.set_project_indexes(all);
             if has_grown { map.check_catalog() } else { Ok(()) }
         };

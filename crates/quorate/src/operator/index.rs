@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use quorate_api::admin::{ClusterStatus, IndexChange, Indexes, NodeStatus};
-use quorate_entity::Catalog;
+use quorate_entity::{Catalog, Index};
 use serde::Serialize;
 
 use crate::client::{Client, Target};
@@ -129,7 +129,10 @@ fn list(client: &Client, args: &Args, indexes: Indexes) -> Result<Vec<Listed>> {
         cluster.regions.iter().flat_map(|region| &region.nodes).filter_map(|node| node.status.as_ref());
     let listed = indexes.names.into_iter().map(|name| {
         let known_as = args.project.as_ref().map_or(name.clone(), |project| format!("{project}/{name}"));
-        let built = |node: &NodeStatus| node.indexes.get(&known_as).copied().unwrap_or_default();
+        let built = |node: &NodeStatus| {
+            let global = node.indexes.get(&format!("{known_as}{}", Index::OVER_ALL_GROUPS));
+            node.indexes.get(&known_as).copied().unwrap_or_default().min(*global.unwrap_or(&1.0))
+        };
         Listed { built: nodes.clone().map(built).fold(1.0, f64::min), name }
     });
     Ok(listed.collect())

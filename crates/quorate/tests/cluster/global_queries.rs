@@ -1,6 +1,7 @@
 //! Queries without an ancestor: what they find, how fresh that is, and what their batches have in common.
 
 mod checks;
+mod declared;
 mod freshness;
 mod late_writes;
 mod neighbours;

@@ -21,6 +21,8 @@
 //! | `meta`    | `left/`, group             | nothing: the group's acceptor state has a `decided`    |
 //! | `meta`    | `stopped/`, group          | `Stop`: why the group is not served                    |
 //! | `meta`    | `unfinished/`, group       | nothing: the group may have an intent or a record      |
+//! | `meta`    | `pending/`, group          | the row from which its global keys may not be listed   |
+//! | `meta`    | `listed/`, partition       | the highest version of a group that is not pending     |
 //! | `meta`    | `node/catalog`             | `Catalog`: the declared indexes                        |
 //! | `meta`    | `node/project indexes`     | `ProjectIndexes`: those of single projects             |
 //! | `meta`    | `node/sweep`               | which of those are built                               |
@@ -65,6 +67,8 @@ pub const LEFT_BEHIND: &[u8] = b"left/";
 pub const LOCAL: &[u8] = b"node/local/";
 pub const STOPPED: &[u8] = b"stopped/";
 pub const UNFINISHED: &[u8] = b"unfinished/";
+pub const PENDING: &[u8] = b"pending/";
+pub const LISTED_VERSION: &[u8] = b"listed/";
 
 pub const ACCEPTOR_TAG: u8 = 0;
 pub const HEAD_TAG: u8 = 1;

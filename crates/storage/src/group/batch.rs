@@ -156,6 +156,7 @@ impl Memory {
         self.metadata.damaged.retain(|group, _| !is_gone(group));
         self.metadata.left_behind.retain(|group| !is_gone(group));
         self.metadata.unfinished.retain(|group| !is_gone(group));
+        self.metadata.pending.retain(|group, _| !is_gone(group));
         self.metadata.staged.retain(|group, _| !is_gone(group));
         self.active.shards.insert(shard, ShardChanges { is_cleared: true, ..ShardChanges::default() });
         self.cache.retain(|group, _| !is_gone(group));

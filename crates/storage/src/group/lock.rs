@@ -123,7 +123,7 @@ impl<'a> GroupLock<'a> {
         if let Some(record) = &record {
             let changes = known.zip(edits.get(record.state.generation.index()));
             memory.note_unfinished(group, record, changes);
-            bytes += memory.note_due(group, record, changes);
+            bytes += memory.note_due(group, record, changes) + memory.note_global(group, known);
             if !is_beneath_mark {
                 memory.note_watched(group, record, changes);
                 memory.note_owner(group, record, changes);

@@ -24,7 +24,7 @@ use crate::group::write::GroupWrite;
 use crate::group::{scan, undo};
 use crate::memory::usage::Class;
 use crate::parts::Parts;
-use crate::{Error, Result, View, checkpoint};
+use crate::{Error, Result, View, checkpoint, global};
 
 const MAX_WANTED: usize = 1024;
 const MAX_TO_CLEAR: usize = 1 << 18;
@@ -52,6 +52,7 @@ pub struct Indexer {
     /// Groups whose undo rows are of no more use, as long as this is their state.
     to_clear: Mutex<VecDeque<(GroupId, Confirmed)>>,
     sweep: Mutex<Sweep>,
+    pass: Mutex<global::Pass>,
 }
 
 /// The pass that brings every group in line with the catalog. It is saved when it begins and ends.
@@ -80,7 +81,7 @@ impl Indexer {
             return Ok(());
         }
         let mut sweep = self.sweep.lock();
-        let anew = Sweep { next: Some(GroupId::default()), built: &sweep.built & &catalog.indexes };
+        let anew = Sweep { next: Some(GroupId::default()), built: &sweep.built & &to_build(&catalog) };
         parts.set_node_values([
             // A replay takes up both when it comes to the second.
             (layout::PROJECT_INDEXES.to_vec(), layout::encode(&catalog.of_projects)),
@@ -170,9 +171,19 @@ impl Indexer {
         self.sweep.lock().built.contains(index)
     }
 
+    /// See [`Store::global_indexes`](crate::Store::global_indexes).
+    pub fn global_indexes(&self, project: &str, kind: &str) -> (Arc<Catalog>, Vec<Index>) {
+        let (sweep, catalog) = (self.sweep.lock(), self.catalog());
+        let is_built =
+            |index: &&Index| sweep.built.contains(index) || sweep.built.contains(&index.of_project(project));
+        (catalog.clone(), catalog.global_indexes_of(project, kind).filter(is_built).cloned().collect())
+    }
+
     /// A bounded amount of work. Returns whether there was any.
     pub fn step(&self, parts: &Parts) -> Result<bool> {
-        let has_worked = self.make_room(parts)? | self.clear_undo(parts)?;
+        let has_worked = self.make_room(parts)?
+            | self.clear_undo(parts)?
+            | self.pass.lock().step(parts, &self.catalog())?;
         let request = self.wanted.lock().pop_front();
         let Some((group, index)) = request else { return Ok(self.sweep_on(parts)? || has_worked) };
         if upkeep(parts, &self.catalog(), group, index.as_ref())? {
@@ -182,11 +193,11 @@ impl Indexer {
     }
 
     fn sweep_on(&self, parts: &Parts) -> Result<bool> {
-        let (first, catalog) = match self.sweep.lock().next {
-            Some(first) => (first, self.catalog()),
-            None => return Ok(false),
-        };
-        let next = sweep_from(parts, &catalog, first)?;
+        let (sweep, catalog) = (self.sweep.lock(), self.catalog());
+        let Some(first) = sweep.next else { return Ok(false) };
+        let relists = global_names(&catalog).any(|name| !sweep.built.contains(&name));
+        drop(sweep);
+        let next = sweep_from(parts, &catalog, first, relists)?;
         if next.is_none() {
             // The log may say that the indexes are built only once a crash cannot undo them.
             checkpoint::take(parts)?;
@@ -195,7 +206,7 @@ impl Indexer {
         if Arc::ptr_eq(&catalog, &self.catalog()) {
             sweep.next = next;
             if next.is_none() {
-                sweep.built = catalog.indexes.clone();
+                sweep.built = to_build(&catalog);
                 parts.set_node_values([(layout::SWEEP.to_vec(), layout::encode(&*sweep))])?;
             }
         }
@@ -203,8 +214,19 @@ impl Indexer {
     }
 }
 
-/// Stops at the first group that needs more than one step. Returns where to go on.
-fn sweep_from(parts: &Parts, catalog: &Catalog, first: GroupId) -> Result<Option<GroupId>> {
+/// The names under which a sweep notes the indexes over all groups.
+fn global_names(catalog: &Catalog) -> impl Iterator<Item = Index> {
+    catalog
+        .global_indexes()
+        .map(|(project, index)| project.map_or_else(|| index.clone(), |it| index.of_project(it)))
+}
+
+fn to_build(catalog: &Catalog) -> BTreeSet<Index> {
+    catalog.indexes.iter().cloned().chain(global_names(catalog)).collect()
+}
+
+/// Stops at the first group that needs more than one step. Returns where to go on. It `relists` the groups for a new index over all of them.
+fn sweep_from(parts: &Parts, catalog: &Catalog, first: GroupId, relists: bool) -> Result<Option<GroupId>> {
     let mut found = Vec::new();
     scan::scan(parts, first, layout::LAST_GROUP, &mut |group, _, _| {
         found.push(group);
@@ -213,6 +235,9 @@ fn sweep_from(parts: &Parts, catalog: &Catalog, first: GroupId) -> Result<Option
     for &group in found.iter().take(GROUPS_PER_STEP) {
         if upkeep(parts, catalog, group, None)? && upkeep(parts, catalog, group, None)? {
             return Ok(Some(group));
+        }
+        if relists {
+            global::relist(parts, catalog, group)?;
         }
     }
     Ok(found.get(GROUPS_PER_STEP).copied())
@@ -284,6 +309,8 @@ fn stored_catalog(parts: &Parts) -> Result<Catalog> {
 /// Gives every partition a copy of the catalog that the store has saved, for the groups that are born from now on.
 pub fn share_stored_catalog(parts: &Parts) -> Result<()> {
     let catalog = stored_catalog(parts)?;
-    parts.memories().for_each(|mut memory| memory.catalog = Arc::new(catalog.clone()));
+    for mut memory in parts.memories() {
+        (memory.catalog, memory.global.kinds) = (Arc::new(catalog.clone()), catalog.global_kinds());
+    }
     Ok(())
 }

@@ -57,6 +57,10 @@ pub struct Metadata {
     pub left_behind: BTreeSet<GroupId>,
     /// The groups that may have an intent or a record. See `unfinished.rs`.
     pub unfinished: BTreeSet<GroupId>,
+    /// The groups that the indexes over all groups do not answer for, each with the row from which its keys may not be listed. See `global.rs`.
+    pub pending: BTreeMap<GroupId, Option<Vec<u8>>>,
+    /// The highest version at which a group has stopped being that.
+    pub listed_version: u64,
     /// What belongs to the whole node, by its key. Only the first partition has any.
     pub node_values: BTreeMap<Bytes, Bytes>,
 }
@@ -169,6 +173,12 @@ impl SavedMetadata {
             } else if let Some(rest) = key.strip_prefix(layout::UNFINISHED) {
                 let (partition, group) = of_group(rest)?;
                 all[partition].unfinished.insert(group);
+            } else if let Some(rest) = key.strip_prefix(layout::PENDING) {
+                let (partition, group) = of_group(rest)?;
+                all[partition].pending.insert(group, postcard::from_bytes(value)?);
+            } else if let Some(rest) = key.strip_prefix(layout::LISTED_VERSION) {
+                let partition = u16::from_be_bytes(layout::field(rest, 0)?) % format.partitions;
+                all[usize::from(partition)].listed_version = postcard::from_bytes(value)?;
             } else if key.starts_with(layout::NODE) {
                 all[0].node_values.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value));
             } else {
@@ -222,6 +232,13 @@ impl SavedMetadata {
             metadata.damaged.iter().for_each(|(&id, it)| save(layout::damaged_key(id), &layout::encode(it)));
             metadata.left_behind.iter().for_each(|&id| save(layout::left_behind_key(id), &[]));
             metadata.unfinished.iter().for_each(|&id| save(layout::unfinished_key(id), &[]));
+            for (group, from) in &metadata.pending {
+                save([layout::PENDING, &group.0].concat(), &layout::encode(from));
+            }
+            if metadata.listed_version > 0 {
+                let key = [layout::LISTED_VERSION, &partition.0.to_be_bytes()].concat();
+                save(key, &layout::encode(&metadata.listed_version));
+            }
             metadata.node_values.iter().for_each(|(key, value)| save(key.to_vec(), value));
         }
         before.into_keys().for_each(|key| batch.delete(key));

@@ -97,6 +97,7 @@ pub struct Memory {
     /// For the shards that a backup follows, the groups whose states have been written since it last asked.
     pub moved: FxHashMap<Shard, FxHashSet<GroupId>>,
     pub windows: Windows,
+    pub global: crate::global::GlobalMemory,
     /// No due list has an entry before its second here. One that has yet to be read is missing.
     pub due_from: FxHashMap<(Shard, quorate_entity::due::List), u64>,
     /// This partition's own copy, so that workers share no reference count.
@@ -122,6 +123,7 @@ impl Memory {
             active: ChangeSet::default(),
             frozen: None,
             tables,
+            global: crate::global::GlobalMemory::after(metadata.listed_version),
             cuts: 0,
             cache,
             listings: Listings::new(shares.listings),

@@ -76,6 +76,8 @@ struct Prepared<'a> {
     is_broken: bool,
     write: GroupWrite,
     work: Duration,
+    /// The rows of the old state whose keys are [listed](crate::global).
+    listed: Vec<Vec<u8>>,
 }
 
 fn prepare<'a>(parts: &'a Parts, group: GroupId, page: &'a Page, source: Source) -> Result<Prepared<'a>> {
@@ -92,7 +94,12 @@ fn prepare<'a>(parts: &'a Parts, group: GroupId, page: &'a Page, source: Source)
     }
     let mut is_small = page.from.is_none() && page.next.is_none();
     let (write, is_broken) = seal::twice(|| write_of(page, &old, staging.as_ref(), &mut is_small))?;
-    Ok(Prepared { work: lock.held_for(), lock, page, is_broken, write })
+    let is_replaced = page.next.is_none() && !old.record().state.is_damaged;
+    let listed = is_replaced
+        .then(|| quorate_entity::global_rows(&old, &[], usize::MAX).ok())
+        .flatten()
+        .unwrap_or_default();
+    Ok(Prepared { work: lock.held_for(), lock, page, is_broken, write, listed })
 }
 
 /// What a page does to the `old` state, and whether the page has failed its checksum. `is_small` says that the page is a
@@ -166,7 +173,7 @@ fn replace(old: &View, state: State, new: &Content, write: &mut GroupWrite) -> R
 
 impl Prepared<'_> {
     fn commit(self, parts: &Parts, source: Source) -> Result<()> {
-        let Prepared { lock, page, is_broken, write, work } = self;
+        let Prepared { lock, page, is_broken, write, work, listed } = self;
         let (partition, group) = (lock.partition, lock.group);
         lock.commit(write, (Class::Heavy, work), false, |memory, record| {
             if record.is_some_and(|record| record.state.is_damaged) {
@@ -183,6 +190,7 @@ impl Prepared<'_> {
                 return;
             }
             memory.metadata.staged.remove(&group);
+            parts.usage.add(Class::Heavy, memory.list_rows(group, &listed, false) as i64, Duration::ZERO);
             // The new state may have other rows under the same digest, and has no history here.
             memory.windows.forget(|hot| *hot == group);
             memory.cache.remove(&group);

@@ -12,6 +12,7 @@ mod failing_disk;
 mod fixture;
 mod forecasts;
 mod gaps;
+mod global;
 mod groups;
 mod history;
 mod indexes;

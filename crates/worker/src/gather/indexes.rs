@@ -1,4 +1,4 @@
-//! A node's indexes over all its groups.
+//! A node's indexes over all its groups, for the queries that no declared index serves.
 //!
 //! They are in memory only, and writes do not maintain them. A write only names its group to the index's watch, and the next
 //! query reads that group again. The first query that needs an index builds it, and one that nobody uses is dropped.
@@ -81,7 +81,7 @@ fn checksum(bytes: &[u8]) -> Checksum {
 }
 
 impl Entry {
-    fn new(columns: &[u8], group: GroupId) -> Entry {
+    pub fn new(columns: &[u8], group: GroupId) -> Entry {
         let mut bytes = [columns, &[0], &group.0].concat();
         bytes.extend(checksum(&bytes));
         Entry(bytes.into())

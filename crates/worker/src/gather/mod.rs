@@ -1,7 +1,7 @@
 //! A node's part of a query without an ancestor, for some of its shards.
 //!
 //! 1. Each partition passes one barrier, or closes the query's time, and waits for the slots and intents that it then knows of and that write the query's kind (`current.rs`).
-//! 2. The node takes a snapshot of that kind, and searches it in the background (`search.rs`), led by indexes (`indexes.rs`) and the roster (`roster.rs`).
+//! 2. The node takes a snapshot of that kind, and searches it in the background (`search.rs`), led by indexes on the disk (`declared.rs`) or in memory (`indexes.rs`), and the roster (`roster.rs`).
 //! 3. It waits until all states are confirmed on which the answer rests, also those that have no results.
 //! 4. If more batches may follow, it keeps the snapshot, by which the next batch tells what has changed (`sessions.rs`).
 //!
@@ -9,6 +9,7 @@
 
 mod allowance;
 mod current;
+mod declared;
 mod guard;
 mod indexes;
 mod roster;

@@ -2,16 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, RangeInclusive};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
-use quorate_entity::global::{Change, Collector, GlobalQuery, IndexRange, Part, Realm, Side, Step, Straddle};
+use prometheus::{IntCounter, register_int_counter_vec};
+use quorate_entity::global::{
+    Change, Collector, GlobalIndex, GlobalQuery, IndexRange, Part, Realm, Side, Step, Straddle,
+};
 use quorate_entity::{Meter, Signal, shared_of, version_of};
 use quorate_protocol::version::Feature;
 use quorate_protocol::{Disk, GroupId, Shard, Slot};
-use quorate_storage::{Error, Reach, Store, View};
+use quorate_storage::{Error, Reach, Store, Unlisted, View};
 use rustc_hash::FxHashSet;
 
-use super::indexes::{Index, Receipt};
+use super::declared::Merged;
+use super::indexes::{Entry, Index, Receipt};
 use super::roster::Inquiry;
 use super::sessions::{Carried, Session};
 use crate::shared::Shared;
@@ -24,6 +28,13 @@ const ENTRIES_TO_TELL_BY: usize = 64;
 
 /// So many of a group's shared commits since the last batch are told apart. Each takes an earlier state of the group.
 const SHARED_COMMITS_TO_TELL: usize = 8;
+
+static SEARCHES: LazyLock<[IntCounter; 3]> = LazyLock::new(|| {
+    let help = "This node's searches for queries without an ancestor, by what has led them to their groups.";
+    let all = register_int_counter_vec!("quorate_global_searches_total", help, &["by"])
+        .expect("the name is used once");
+    ["declared", "memory", "scan"].map(|by| all.with_label_values(&[by]))
+});
 
 /// One batch of a query at one node.
 #[derive(Clone)]
@@ -136,9 +147,14 @@ impl Search {
         let forgotten = BTreeSet::new();
         let mut run =
             Run { search: self, session, store, meter, is_over, collector, searched, forgotten, found };
-        if !run.follow_indexes()? {
-            run.scan()?;
-        }
+        let searches = if run.follow_declared()? {
+            &SEARCHES[0]
+        } else if run.follow_indexes()? {
+            &SEARCHES[1]
+        } else {
+            run.scan().map(|()| &SEARCHES[2])?
+        };
+        searches.inc();
         // An index may be newer than the snapshot, but only in these groups.
         for group in session.watch.changed().ok_or(Ending::Overrun)? {
             run.add(group, true)?;
@@ -279,47 +295,92 @@ impl Run<'_> {
         Ok(())
     }
 
-    /// Searches the groups that the indexes lead to, and returns whether those could serve the query.
-    fn follow_indexes(&mut self) -> Result<bool, Ending> {
-        let (Some(ranges), shared) = (self.collector.index_ranges(), &self.search.shared) else {
+    /// Searches the groups that declared indexes lead to, and returns whether those could serve the query.
+    fn follow_declared(&mut self) -> Result<bool, Ending> {
+        let (Search { query, shards, .. }, store) = (self.search, self.store);
+        let Some((project, kind)) = query.project_and_kind() else { return Ok(false) };
+        let (catalog, declared) = store.global_indexes(project, kind);
+        let Some(ranges) = self.collector.declared_ranges(&declared) else { return Ok(false) };
+        let Unlisted { pending, version, changed } = store.unlisted(shards.keys().copied(), query.time());
+        self.found.version = self.found.version.max(version);
+        if changed.is_none() && !self.add_changed_since()? {
             return Ok(false);
+        }
+        for (prefix, range) in &ranges {
+            let merged = |entries| Merged::new(store, shards.keys().copied(), prefix, entries);
+            let mut entries = merged(&range.entries);
+            self.follow(range, |from| entries.take_from(from))?;
+            let mut outsized = merged(&IndexRange::outsized());
+            while let Some(entry) = outsized.take_from(&[])? {
+                self.add(entry.group(), false)?;
+            }
+        }
+        // Last, since the results so far keep their searches short.
+        pending
+            .into_iter()
+            .chain(changed.into_iter().flatten())
+            .try_for_each(|group| self.add(group, true))?;
+        // Otherwise an index may have been dropped meanwhile.
+        Ok(Arc::ptr_eq(&catalog, &store.catalog()))
+    }
+
+    /// An index in memory, if there is room for it, once the groups have been searched that it does not answer for.
+    fn index_in_memory(&mut self, definition: &GlobalIndex) -> Result<Option<Arc<Index>>, Ending> {
+        let (indexes, shards) = (&self.search.shared.gatherer.indexes, self.search.shards.keys().copied());
+        let Some((index, receipt)) =
+            indexes.current(self.search.inquiry(self.is_over), definition, shards)?
+        else {
+            return Ok(None);
         };
-        let mut indexes: Vec<Arc<Index>> = Vec::new();
-        let changed = self.search.query.changed_since();
-        for range in ranges.iter().chain(&changed) {
-            if indexes.iter().all(|index| index.definition != range.index) {
-                let Some((index, receipt)) = shared.gatherer.indexes.current(
-                    self.search.inquiry(self.is_over),
-                    &range.index,
-                    self.search.shards.keys().copied(),
-                )?
-                else {
-                    return Ok(false);
-                };
-                let receipt = receipt.among(|group| self.covers(group));
-                self.found.version = self.found.version.max(receipt.version);
-                self.found.unconfirmed.extend(receipt.unconfirmed());
-                receipt.unindexed.iter().try_for_each(|&group| self.add(group, true))?;
-                self.found.receipts.push(receipt);
-                indexes.push(index);
-            }
-        }
-        if let Some((IndexRange { mut entries, .. }, index)) = changed.zip(indexes.last()) {
-            while let Some(entry) = index.first_in(&entries.start, &entries.end)? {
-                self.add(entry.group(), true)?;
-                entries.start = entry.successor();
-            }
-        }
-        for range in &ranges {
-            let index = indexes.iter().find(|index| index.definition == range.index);
-            self.follow(index.expect("each range's index has been found"), range)?;
+        let receipt = receipt.among(|group| self.covers(group));
+        self.found.version = self.found.version.max(receipt.version);
+        self.found.unconfirmed.extend(receipt.unconfirmed());
+        receipt.unindexed.iter().try_for_each(|&group| self.add(group, true))?;
+        self.found.receipts.push(receipt);
+        Ok(Some(index))
+    }
+
+    /// Searches the groups that have changed since the query's time, if it has one. Returns whether an index could tell which those are.
+    fn add_changed_since(&mut self) -> Result<bool, Ending> {
+        let Some(IndexRange { index, mut entries, .. }) = self.search.query.changed_since() else {
+            return Ok(true);
+        };
+        let Some(index) = self.index_in_memory(&index)? else { return Ok(false) };
+        while let Some(entry) = index.first_in(&entries.start, &entries.end)? {
+            self.add(entry.group(), true)?;
+            entries.start = entry.successor();
         }
         Ok(true)
     }
 
-    fn follow(&mut self, index: &Index, range: &IndexRange) -> Result<(), Ending> {
+    /// Searches the groups that indexes in memory lead to, and returns whether those could serve the query.
+    fn follow_indexes(&mut self) -> Result<bool, Ending> {
+        let Some(ranges) = self.collector.index_ranges() else { return Ok(false) };
+        let mut indexes: Vec<Arc<Index>> = Vec::new();
+        for range in &ranges {
+            if indexes.iter().all(|index| index.definition != range.index) {
+                let Some(index) = self.index_in_memory(&range.index)? else { return Ok(false) };
+                indexes.push(index);
+            }
+        }
+        if !self.add_changed_since()? {
+            return Ok(false);
+        }
+        for range in &ranges {
+            let index = indexes.iter().find(|index| index.definition == range.index);
+            let index = index.expect("each range's index has been found");
+            self.follow(range, |from| index.first_in(from, &range.entries.end))?;
+        }
+        Ok(true)
+    }
+
+    fn follow(
+        &mut self,
+        range: &IndexRange,
+        mut first_from: impl FnMut(&[u8]) -> Result<Option<Entry>, Ending>,
+    ) -> Result<(), Ending> {
         let mut from = range.entries.start.clone();
-        while let Some(entry) = index.first_in(&from, &range.entries.end)? {
+        while let Some(entry) = first_from(&from)? {
             from = match self.collector.step(range, entry.columns()) {
                 Step::Stop => break,
                 Step::SkipTo(position) => [&entry.columns()[..range.fixed], &position].concat(),

@@ -8,7 +8,7 @@ use quorate_protocol::GroupId;
 use super::within::up_to_root;
 use super::{Collector, GlobalQuery, Namespace, Realm, row_prefix};
 use crate::head::HeadSummary;
-use crate::index::Sort;
+use crate::index::{Index, OUTSIZED, Sort};
 use crate::indexed::each_indexed;
 use crate::ordered::{self, Edge, KEY};
 use crate::query::plan::Span;
@@ -130,6 +130,11 @@ impl GlobalIndex {
 }
 
 impl GlobalQuery {
+    /// Its project and its kind, if a declared index could serve it.
+    pub fn project_and_kind(&self) -> Option<(&str, &str)> {
+        Some((&self.namespace.0[0], self.stored_kind()?))
+    }
+
     /// If it has a time, the entries of all groups whose results may have changed since. The other indexes show the present,
     /// and so may not lead to those.
     pub fn changed_since(&self) -> Option<IndexRange> {
@@ -152,24 +157,60 @@ impl Collector<'_> {
         if global.metadata().is_some() {
             return None;
         }
-        let mut ranges =
-            Vec::from_iter(query.clauses.iter().map(|it| query.index_range(&global.namespace, it)));
+        let all = query.clauses.iter().map(|it| query.index_range(&global.namespace, it, None));
+        let mut ranges: Vec<_> = all.collect::<Option<_>>()?;
+        ranges.dedup();
+        Some(ranges)
+    }
+
+    /// The same within some of these declared indexes, if those serve every clause. Each comes with what its [`GlobalKey`](crate::GlobalKey)s
+    /// have before an entry.
+    pub fn declared_ranges(&self, declared: &[Index]) -> Option<Vec<(Vec<u8>, IndexRange)>> {
+        let (global, query) = self.query();
+        let within = |clause: &[Condition], index: &Index| {
+            let mut range = query.index_range(&global.namespace, clause, Some(&index.columns))?;
+            range.entries.start = range.entries.start.max(IndexRange::outsized().end);
+            Some((index.global_prefix(global.namespace.partition()).to_vec(), range))
+        };
+        let all = query.clauses.iter().map(|clause| declared.iter().find_map(|index| within(clause, index)));
+        let mut ranges: Vec<_> = all.collect::<Option<_>>()?;
         ranges.dedup();
         Some(ranges)
     }
 }
 
+impl IndexRange {
+    /// The entries of a declared index that stand for its outsized entities. Every query must search their groups.
+    pub fn outsized() -> Range<Vec<u8>> {
+        vec![OUTSIZED]..vec![OUTSIZED + 1]
+    }
+}
+
 impl Query {
-    fn index_range(&self, namespace: &Namespace, clause: &[Condition]) -> IndexRange {
-        let (mut columns, mut fixed) = (Vec::new(), ShortBytes::new());
+    /// The range in the index that fits the clause best, or else in one with the `declared` columns, if that can serve it.
+    fn index_range(
+        &self,
+        namespace: &Namespace,
+        clause: &[Condition],
+        declared: Option<&[Sort]>,
+    ) -> Option<IndexRange> {
         let is_fixed = |it: &&Condition| it.test == Test::Equal && it.property != KEY_PROPERTY;
-        for condition in clause.iter().filter(is_fixed) {
-            if columns.last().is_none_or(|last: &Sort| last.property != condition.property) {
-                columns.push(Sort::ascending(&condition.property));
-                fixed.append(&condition.value);
-            }
+        let (mut equal, key_column) = (Vec::from_iter(clause.iter().filter(is_fixed)), self.key_column());
+        equal.dedup_by_key(|it| &it.property);
+        let mut columns = Vec::from_iter(equal.iter().map(|it| Sort::ascending(&it.property)));
+        if let Some(declared) = declared {
+            // The columns that are fixed may have any order and any direction.
+            let (first, rest) = declared.split_at_checked(equal.len())?;
+            let has_all = equal.iter().all(|it| first.iter().any(|sort| sort.property == it.property));
+            (has_all && rest.iter().eq(self.columns[..=key_column].iter().map(|it| &it.sort)))
+                .then_some(())?;
+            columns = first.to_vec();
         }
-        let key_column = self.key_column();
+        let mut fixed = ShortBytes::new();
+        for sort in &columns {
+            let condition = equal.iter().find(|it| it.property == sort.property)?;
+            ordered::directed(&mut fixed, &condition.value, sort.descending);
+        }
         columns.extend(self.columns[..key_column].iter().map(|column| column.sort.clone()));
         let roots_descend = self.columns[key_column].sort.descending;
 
@@ -205,7 +246,7 @@ impl Query {
             };
             span.restrict(&Condition { property: property.clone(), test, value: value.into() }, *descending);
         }
-        IndexRange {
+        Some(IndexRange {
             index: GlobalIndex {
                 namespace: namespace.clone(),
                 kind: self.kind.clone(),
@@ -216,6 +257,6 @@ impl Query {
             entries: span.range.start.to_vec()..span.range.end.to_vec(),
             fixed: fixed.len(),
             excluded,
-        }
+        })
     }
 }
