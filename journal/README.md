@@ -65,6 +65,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Visitors earn no lease](protocol/visitors-earn-no-lease.md). Why the median write stayed at 100 ms after reboots, and what a read that was sent abroad should count for.
 - [Watching a group](protocol/watching-a-group.md). Every replica confirms every version anyway, so a watch needs no packet between regions.
 - [What a deleted group leaves behind](protocol/what-a-deleted-group-leaves.md). Why its small record is never reclaimed.
+- [What a fault costs](protocol/what-a-fault-costs.md). A returning node gets a shard's calls once it has caught up there. Returns became gentler, and rolling reboots near saturation still tip the cluster over.
 - [What coming back costs](protocol/what-coming-back-costs.md). Where a returning or an empty node spends its time, and which of that was taken away.
 - [When the cores are short](protocol/when-the-cores-are-short.md). Why a rolling reboot failed users on nodes of one core, and why a power cut took twenty seconds to get over.
 
@@ -120,6 +121,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A backup of two bases](storage/a-backup-of-two-bases.md). A shard is copied once in each retention period, with zstd. Bases that leave out unchanged mailboxes would save nothing more.
 - [A backup's time](storage/a-backups-time.md). A backup's end is a closed version. It goes back with a clock that is put right, unless writes have used the wrong date.
 - [A bad block costs what it held](storage/a-bad-block-costs-what-it-held.md). Getting a bad block out of RocksDB without bringing back deleted rows, and the scrubber.
+- [A bound on the backlog](storage/a-bound-on-the-backlog.md). Replacing every message took 1.74 times the packed size. The layout was not at fault: the order of compactions, an old snapshot and the lack of any bound were.
 - [A check of a disk reads no cache](storage/a-check-reads-no-cache.md)
 - [A gap is not a crash](storage/a-gap-is-not-a-crash.md). Telling damage from a torn write, with a write-ahead log of our own.
 - [A stall every five seconds](storage/a-stall-every-five-seconds.md). Where a commit's p99 came from.

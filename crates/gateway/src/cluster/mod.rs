@@ -74,7 +74,11 @@ struct Known {
     shares: RefCell<FxHashMap<Holders, Shares>>,
     /// Whether a queue stands before all nodes of other regions.
     is_way_abroad_full: Cell<bool>,
-    /// For each region, the shortest round trip that any of its nodes has had.
+    /// Whether the home is back from an outage, and calls wait longer at its nearest stand-in.
+    is_relief_due: Cell<bool>,
+    /// Whether calls wait for any link.
+    lacks_credit: Cell<bool>,
+    /// For each region, the shortest round trip of any of its nodes.
     distances: RefCell<Vec<Duration>>,
     /// The running time that was last heard, and when it was asked for.
     running_time: Cell<Option<(u64, Instant)>>,
@@ -145,6 +149,14 @@ impl Cluster {
         self.known.chart.borrow().clone()
     }
 
+    /// The chart, and the number in it of the region that this gateway prefers, once both are known.
+    pub fn chart_and_home(&self) -> Result<(Rc<Chart>, usize), Status> {
+        let known = self.chart().zip(self.known.home.get().map(RegionId::index));
+        known
+            .filter(|(chart, home)| *home < chart.regions.len())
+            .ok_or_else(|| quorate_call::failed_harmlessly(self.unavailable(false)))
+    }
+
     fn partition_of(&self, group: Option<GroupId>) -> Option<Partition> {
         self.chart().zip(group).map(|(chart, group)| group.shard(chart.shards).partition(chart.partitions))
     }
@@ -175,6 +187,13 @@ impl Cluster {
         Some(RefMut::map(self.known.shares.borrow_mut(), |all| all.entry(holders).or_default()))
     }
 
+    /// Whether that node has said that it has yet to catch up in the group's shard.
+    fn is_behind(&self, id: NodeId, group: GroupId) -> bool {
+        let (peers, chart) = (self.known.peers.borrow(), self.known.chart.borrow());
+        let known = peers.get(&id).zip(chart.as_ref());
+        known.is_some_and(|(peer, chart)| peer.state.borrow().is_behind(group.shard(chart.shards)))
+    }
+
     fn rank(&self, id: NodeId, group: Option<GroupId>) -> Rank {
         let (grade, has_room) = match self.known.peers.borrow().get(&id) {
             Some(peer) => (peer.grade.get(), peer.state.borrow().health.has_room()),
@@ -184,7 +203,7 @@ impl Cluster {
         let place = || self.known.nearest_first.borrow().iter().position(|&it| it == id.region).unwrap_or(0);
         let (is_spared, order) = match group.and_then(|group| Some((group, self.shares_of(group)?))) {
             Some((group, shares)) if is_abroad => (false, shares.draw(id.region, place(), group).to_bits()),
-            Some((group, shares)) => (!shares.is_for_home(id.region, group), 0),
+            Some((group, shares)) => (!shares.is_for_home(id.region, group, || self.is_behind(id, group)), 0),
             // A call that any node can answer keeps to one, which then has a stock of ids, and the states of long reads.
             None => (!has_room, (place() << u16::BITS | (usize::from(id.number) ^ self.lot)) as u64),
         };
