@@ -24,6 +24,11 @@ The set was first meant to be listed keys too. But each write would leave a tomb
 
 A query at a time must also search the groups that have changed since. Each partition remembers the last 16,384 versions that stopped being pending, and an earlier time falls back on the index of versions in memory.
 
+## Measured
+
+One run of an unoptimised build, on a machine with five times more work than cores, so the times say little. A single node had two million messages, and they took 269 MB in its tables.
+A page of 500 keys took 236 ms, and 351 ms after a kill. All 22 searches followed the declared index, before the kill and after it. Twenty million messages have not been tried.
+
 ## What is not done
 
 - A query whose order differs from every declaration, even only in its direction, still uses an index in memory.

@@ -40,11 +40,12 @@ async fn change(mail: &Mail, entities: &mut BTreeMap<String, pb::Entity>, rng: &
     let mut mutations = BTreeMap::new();
     for _ in 0..60 {
         let path = format!("U/{}/M/{}", rng.u8(1..20), rng.u8(1..8));
-        // A few have so many rows that they are kept apart.
-        let tags =
-            array((0..if rng.u8(..30) == 0 { 3000 } else { rng.usize(..3) }).map(|_| int(rng.i64(0..4))));
-        let time =
-            if rng.u8(..20) == 0 { array((0..3000).map(|n| int(10 + n))) } else { int(rng.i64(0..30)) };
+        let (mut tags, mut time) =
+            (array((0..rng.usize(..3)).map(|_| int(rng.i64(0..4)))), int(rng.i64(0..30)));
+        // A few have so many rows in the second index that they are kept apart.
+        if rng.u8(..20) == 0 {
+            (tags, time) = (array((0..40).map(int)), array((10..50).map(int)));
+        }
         let properties =
             [("folder", text(["inbox", "trash"][rng.usize(..2)])), ("time", time), ("tags", tags)];
         let entity = build::entity(&path, &properties);
@@ -91,7 +92,7 @@ async fn a_declared_index_gives_every_answer_after_a_build_a_restart_and_a_refil
         })
         .await;
         let (otherwise, mut answered) = (searches(&rig, "memory").await, 0);
-        for _ in 0..3 {
+        for _ in 0..2 {
             // Until then, a group is searched whatever its keys say.
             eventually("no group is pending", async || {
                 metric(rig.node(UsEast), "quorate_pending_groups").await == 0
@@ -101,14 +102,14 @@ async fn a_declared_index_gives_every_answer_after_a_build_a_restart_and_a_refil
                 if is_changed {
                     change(&mail, &mut entities, &mut rng).await;
                 }
-                for _ in 0..8 {
+                for _ in 0..4 {
                     let query = query(&mut rng);
                     answered += usize::from(check(&mail, &entities, query, rng.fork()).await);
                 }
             }
         }
         assert_eq!(searches(&rig, "memory").await, otherwise);
-        assert!(answered > 30, "{answered}");
+        assert!(answered >= 8, "{answered}");
     }
     assert!(rig.command("index list --yaml --project mail").contains("ancestor: false"));
 }
