@@ -87,6 +87,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Only an operator writes a disk off](membership/only-an-operator-writes-a-disk-off.md). The automatic rebuild lost writes, and is now a drain; salvage after three lost disks.
 - [Queries while shards move](membership/queries-while-shards-move.md). A query of all shards waits for the slowest, and one was always between two holders.
 - [Moving a group whole, and proving that copies agree](membership/state-transfer-and-verify.md). Copying a group whole, and proving that copies agree.
+- [Weights and pins](membership/weights-and-pins.md). Shares follow weights by Sainte-Laguë's method, and a shard that was moved by hand is pinned. A new cluster has 2,048 shards.
 
 ## Transactions and queries
 
@@ -109,6 +110,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Reads at an earlier time](transactions/read-time.md). A `read_time` executes logged entries over a kept checkpoint, so that a write stores nothing for it.
 - [A group's rows, and indexes that hold the entity](transactions/rows-and-covering-indexes.md). A group's rows, and a listing in one scan.
 - [The busiest group of a transaction decides it, and takes no lock](transactions/the-busiest-group-decides.md). A shared calendar takes bookings that each also write a guest's group (bug 6051).
+- [The feed](transactions/the-feed.md). A feed of all changes is a question about the present state. It needs no log and no index, since each group already records its recent changes.
 - [The replies of one read show all of a transaction or none](transactions/the-replies-of-one-read.md)
 - [A transaction is compressed once, where it is made](transactions/transactions-are-compressed.md). What a write costs the WAN.
 - [A transaction lives at one node, and the log has the last word](transactions/transactions-at-home.md). Answers that are safe for clients which resend and retry.
@@ -128,6 +130,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A vote log and checkpoints](storage/a-vote-log-and-checkpoints.md). One log for votes, restarts and catch-up, and rows that wait in memory.
 - [Backups: images and entries, in a chain that any replica may continue](storage/backups.md). A backup holds images of groups and the entries after them. Each shard's files are created only if absent, so nobody is elected.
 - [Data beyond memory](storage/beyond-memory.md). What a store costs when its mailboxes do not fit, and what each remedy gained.
+- [Changing the backup's key](storage/changing-the-backups-key.md). A new key seals new files, and opens a file that holds all former keys. Each later part is marked with its key's number.
 - [Compaction gives way](storage/compaction-gives-way.md). A lower priority, fewer rewrites, and the limits that only terabytes reach.
 - [Staying under twice the live data](storage/disk-space.md). Staying under twice the live data.
 - [Fewer keys](storage/fewer-keys.md). Cost goes by the key, so a small group is one value.
@@ -137,6 +140,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Packed tables](storage/packed-tables.md)
 - [Queries without an ancestor](storage/queries-without-an-ancestor.md). Indexes in memory that only name groups, and batches that compare instead of keeping a state.
 - [Rules for room](storage/rules-for-room.md). Each node records in the map how full its disk is. A shard refuses commits that add data once its replicas with room are no majority.
+- [Sizes by sampling](storage/sizes-by-sampling.md). Nodes count each project's groups and read a random sample of them. So statistics cost a write nothing, and their work does not grow with a node's bytes.
 - [The storage engine, and what its settings are worth](storage/storage-engine.md). Why RocksDB, and how little its settings are worth.
 - [The backup's secrets](storage/the-backups-secrets.md). Each node has the key and the credentials in files of its own. The map has only the URL and the key's fingerprint.
 - [The cache gives way](storage/the-cache-gives-way.md). Half of an overloaded node's memory was the allocator's, so the node now watches what it really takes.
@@ -179,6 +183,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 ## CPU and overload
 
 - [A backlog gets what is left](speed/a-backlog-gets-what-is-left.md). Why overload made work dearer, and why that outlasted it.
+- [A comparison that skips nothing](speed/a-comparison-that-skips-nothing.md). The search for a store's most takes every step, and MongoDB's sets must be steady before a step begins.
 - [A fifth of the peak](speed/a-fifth-of-the-peak.md). With the peak's rate on each link, packets halved but whole machines saved little. Faults failed fewer operations, and starved machines more.
 - [A read in four steps](speed/a-read-in-four-steps.md)
 - [A share beside a nearly idle project](speed/a-share-beside-an-idle-project.md). Not fixed. One variant was fast and harmed the neighbour, and another spared it and was slow. The last is a patch, and was never run.
@@ -186,6 +191,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A warm read is a plain function](speed/a-warm-read-is-a-plain-function.md). A read that need not wait does without futures, whose copies topped its profile.
 - [The baseline](speed/baseline.md). The first full run, which later figures are compared with.
 - [Beside etcd and Cassandra](speed/beside-etcd-and-cassandra.md). The last whole run of the comparison, on code without gateways.
+- [Beyond saturation](speed/beyond-saturation.md). No single change of version 14 explains bug 6602. Both versions lose writes to reads, refusals and calls that go abroad. Retries now get a shorter queue, and a worker with idle time holds no commits.
 - [Calls and votes share packets](speed/calls-and-votes-share-packets.md). Under load, a gateway's calls for one node take one link, and links write at most once in a beat (bug 6150).
 - [Commits give way first](speed/commits-give-way-first.md). What a cluster does with twice the load that its cores carry, and with the backlog afterwards.
 - [Counting the steps of a write](speed/counting-the-steps-of-a-write.md). Which steps could still be dropped, and what each gave.
@@ -203,6 +209,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [One thread until it is busy, and a beat while CPU is short](speed/one-thread-until-it-is-busy.md). Waking fewer threads.
 - [Overload at `a621a51b`](speed/overload-at-a621a51b.md). An independent test compared the new admission, credit and fences with `b299f29f` on a quiet machine. Links, packets and waits have gained. Saturation, CPU and a flood's neighbours have lost.
 - [Overload](speed/overload.md). The first design of admission, partly replaced.
+- [Packets at 400 machines](speed/packets-at-400-machines.md). A published map lets an application keep each user to one gateway, which wins. A hop within the region cost more CPU than it could save.
 - [Partitions that fold](speed/partitions-that-fold.md). A node uses only as many workers as its load needs, and their partitions share packets.
 - [Patching a listing](speed/patching-a-listing.md). After a write, a cached query runs again over only its old results and the changed rows.
 - [Refusals keep their type, and a worker reports once](speed/refusals-keep-their-type.md). A failure's cause travels inside its status, and one function makes the report of a worker's load.
@@ -220,6 +227,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [The slowest of sixty](speed/the-slowest-of-sixty.md). One bad machine set the rate of the whole cluster.
 - [The tail of reads](speed/the-tail-of-reads.md). What the slowest 1% of `mail`'s reads wait for, and why most of that stays.
 - [The write path near its limit](speed/the-write-path-near-its-limit.md). What is left of a write's CPU, and why no redesign of it would give much.
+- [Twice the reads](speed/twice-the-reads.md). A plain read takes a short way through the port, and its node keeps its answer while the group's digest stays the same.
 - [Warm memory](speed/warm-memory.md). Caches that follow the machine, what that put at risk, and two changes to the allocator whose gain we could not show.
 - [What a gateway costs](speed/what-a-gateway-costs.md). From 170 µs a call to 36, against a target of 30.
 - [Two packets for each answer, a thread for each cold read, and what is left](speed/what-is-left-of-the-cpu.md). Fewer packets, cheaper cold reads, and why there is no vote log.

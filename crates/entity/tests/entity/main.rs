@@ -12,6 +12,7 @@ mod differential;
 mod encodings;
 mod erasure;
 mod expiry;
+mod feed;
 mod floors;
 mod generate;
 mod histories;
