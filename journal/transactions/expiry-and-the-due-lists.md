@@ -41,4 +41,10 @@ A later region waits from the latest of three times: when the entity was due, wh
 A warning about `created` would be read after the kind was gone, so a sample without any time ahead is refused. Sparing entities that are written with a past time was considered, and dropped: programs do that on purpose.
 `restore --group` refuses instead of warning, for the same reason.
 
+## Measured
+
+A million entities in 5,000 groups were due in the same second, beside 100,000 idle groups, under `--within 2m`. That was one run of an unoptimised build in three emulated regions, on an overloaded machine.
+None went early, and all had gone after 67 s, at an even rate, since the step is 64 s. The regions sent 338,800, 334,400 and 338,000 deletes, so 1.1% were sent twice.
+The idle groups' entities stayed, as did 5,000 that had been written again and 5,000 that were not due. What the lists cost a load without policies has not been measured.
+
 **The tests** are `entity/tests/entity/expiry.rs`, `storage/tests/store/due.rs`, `cluster/backups/expiry.rs`, and the check's trial `expiries`.
