@@ -106,6 +106,8 @@ type Answer struct {
 	Stranger bool `json:"stranger,omitempty"`
 	// Rollback marks the reply to a Rollback of the write's transaction.
 	Rollback bool `json:"rollback,omitempty"`
+	// Provisional marks such a reply of a gateway that reads provisionally. It is ABORTED if the reads do not hold.
+	Provisional bool `json:"provisional,omitempty"`
 	// NoReply marks an error that the client itself has made of a time-out or a broken connection, and that no node has sent.
 	NoReply bool `json:"no_reply,omitempty"`
 	// Read marks the reply to a read in the write's transaction.
@@ -188,7 +190,7 @@ func (op *Op) Version() int64 {
 func (op *Op) Denial() *Answer {
 	return op.earliest(func(a *Answer) bool {
 		if a.Rollback {
-			return a.Code == OK
+			return a.Code == OK || a.Provisional && a.Code == Aborted
 		}
 		if a.Read {
 			return a.Code == Aborted

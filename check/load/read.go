@@ -136,8 +136,14 @@ func (a action) readThePast() {
 // rollBack returns the record of a Rollback on its own.
 func (a action) rollBack(node *client.Node, transaction []byte, timeout time.Duration) *history.Op {
 	op := a.group.newRead(history.Probe, "rollback")
-	op.Answers = []history.Answer{node.Rollback(a.group.Name, transaction, timeout)}
+	op.Answers = []history.Answer{a.sendRollback(node, transaction, timeout)}
 	return op
+}
+
+func (a action) sendRollback(node *client.Node, transaction []byte, timeout time.Duration) history.Answer {
+	answer := node.Rollback(a.group.Name, transaction, timeout)
+	answer.Provisional = node.Host.Gateway && a.load.options.Provisional
+	return answer
 }
 
 // readSomething makes one call: a query, or a lookup of at most so many items.

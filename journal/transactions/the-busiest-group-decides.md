@@ -69,4 +69,4 @@ was about 100, where the code from before the change failed too. So that round s
   and most are aborted once. A gateway's commit that finds its Lock blocked could start again with a referral, as a second node would.
 - **A read of the `Bustle` that fails, or takes 200 ms, counts as idle.** So an overloaded region can go back to locking the calendar.
 - **A second busy group** still takes about five transactions a second. So does the busiest after a query without an ancestor.
-- **An empty intent raises its group's version,** and two transactions that only read that group can now hold each other up.
+- **An empty intent is exclusive,** so two transactions that only read a group can now hold each other up. It also raised that group's version, until bug 5955 was fixed.

@@ -10,13 +10,13 @@ use crate::stretch::Stretch;
 use crate::{Backup, Result, increment};
 
 /// The groups that have shared a transaction or a message with this one after that time, as far as the backup has its log.
-/// Of a transaction that another group has decided, only that group is known.
+/// A group that a transaction has only read has no share in it. Of a transaction that another group has decided, only that group is known.
 pub fn partners_since(backup: &Backup, group: GroupId, time: u64) -> Result<BTreeSet<GroupId>> {
     let time = backup.tally()?.version_at(time);
     let shard = group.shard(backup.label().shards);
     let end = backup.bucket.list(&increment::folder(shard))?.into_keys().next_back().unwrap_or(1);
     let (mut partners, mut locks, mut decided) = (BTreeSet::new(), BTreeMap::<TxnId, _>::new(), Vec::new());
-    let mut finished = Vec::new();
+    let (mut finished, mut only_read) = (Vec::new(), BTreeSet::new());
     let stretch = Stretch::find(backup, shard, end, Some([u64::MAX, time]), &|it| it == group)?;
     stretch.read_pieces(backup, &mut |groups| {
         for (_, piece) in groups.into_values().flatten() {
@@ -26,6 +26,10 @@ pub fn partners_since(backup: &Backup, group: GroupId, time: u64) -> Result<BTre
                 let is_later = shared_version(txn) > Some(time);
                 match dealing(txn) {
                     Some(Dealing::Locks(id, others)) => drop(locks.insert(id, others)),
+                    Some(Dealing::Reads(id)) => drop(only_read.insert(id)),
+                    Some(Dealing::Resolves(id, primary)) if is_later && !only_read.contains(&id) => {
+                        partners.insert(primary);
+                    }
                     Some(Dealing::Decides) if is_later => decided.push(txn.id),
                     Some(Dealing::With(others) | Dealing::Finishes(others)) if is_later => {
                         partners.extend(others)

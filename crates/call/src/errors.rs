@@ -100,6 +100,18 @@ pub fn of_another_gateway() -> Status {
     )
 }
 
+/// The error of a `Rollback` after provisional reads, upon which the program may have acted.
+pub fn reads_unconfirmed() -> Status {
+    aborted(
+        "the transaction is rolled back, but its provisional reads were out of date, or could not be checked",
+    )
+}
+
+/// Whether it is that error.
+pub fn are_reads_unconfirmed(failure: &Status) -> bool {
+    failure.code() == tonic::Code::Aborted && failure.message().starts_with(reads_unconfirmed().message())
+}
+
 pub fn has_committed() -> Status {
     Status::unknown("the transaction has committed, so it cannot be rolled back. Do not run it again.")
 }

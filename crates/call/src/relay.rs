@@ -239,6 +239,7 @@ pub fn conclude(method: Method, ending: Ending, last: Result<Message, Status>) -
         Ending::Aborted => {
             last.err().filter(|why| why.code() == tonic::Code::Aborted).unwrap_or_else(errors::not_open)
         }
+        Ending::RolledBackUnconfirmed => errors::reads_unconfirmed(),
         Ending::InDoubt => left_in_doubt(last.err()),
         Ending::AfterRollback => errors::ended("rolled back"),
         Ending::AfterCommit => errors::ended("asked to commit"),

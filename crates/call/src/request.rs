@@ -102,10 +102,12 @@ impl Method {
             (_, Code::Unknown | Code::InvalidArgument | Code::Unauthenticated | Code::PermissionDenied) => {
                 failure
             }
-            (Method::Rollback, _) => Status::unknown(format!(
-                "the transaction was not rolled back, and if its commit has been sent, that may apply. The cause: {}",
-                failure.message()
-            )),
+            (Method::Rollback, _) if !crate::errors::are_reads_unconfirmed(&failure) => {
+                Status::unknown(format!(
+                    "the transaction was not rolled back, and if its commit has been sent, that may apply. The cause: {}",
+                    failure.message()
+                ))
+            }
             _ => failure,
         }
     }

@@ -61,6 +61,7 @@ impl Previous {
             Code::Unauthenticated => return Err(failure),
             // A caller that may not write can apply nothing twice.
             Code::PermissionDenied => return Ok(()),
+            _ if errors::are_reads_unconfirmed(&failure) => return Ok(()),
             // The caller has been told so before, and its program names that transaction on purpose.
             _ if is(errors::has_committed()) && !library.may_retry_unasked() => return Ok(()),
             _ if is(errors::has_committed()) || is(errors::turns_out_committed()) => {

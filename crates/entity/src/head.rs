@@ -19,7 +19,9 @@ const UNFINISHED: u8 = 4;
 const RESTORED: u8 = 0x80;
 /// And this if it ends with [`Head::shared`], which comes after that.
 const SHARED: u8 = 0x40;
-const FLAGS: u8 = RESTORED | SHARED;
+/// And this if it ends with [`Head::read_at`], which comes last.
+const READ: u8 = 0x20;
+const FLAGS: u8 = RESTORED | SHARED | READ;
 const WHAT: &str = "a group's head";
 
 /// The version of a group that nobody has written.
@@ -50,6 +52,10 @@ pub struct Head {
     /// [`Format::Six`](crate::Format::Six) on, and begins as its version then.
     #[serde(skip)]
     pub shared: Option<u64>,
+    /// The version of the last transaction that has locked the group only because it had read it, if that is above the group's own.
+    /// Later writes get higher ones. Only a group that has had a transaction of format 6 keeps it.
+    #[serde(skip)]
+    pub read_at: Option<u64>,
 }
 
 /// The first fields of a [`Head`], which are all that a read needs.
@@ -115,6 +121,7 @@ impl Head {
             unfinished: None,
             given_up: 0..0,
             shared: None,
+            read_at: None,
         }
     }
 
@@ -137,6 +144,9 @@ impl Head {
         if row[0] & SHARED != 0 {
             head.shared = Some(take(rest)?);
         }
+        if row[0] & READ != 0 {
+            head.read_at = Some(take(rest)?);
+        }
         if head.dedup.is_plausible() && head.recent.is_plausible() { Ok(head) } else { Err(Corrupt(WHAT)) }
     }
 
@@ -145,11 +155,10 @@ impl Head {
         let given_up = Some(&self.given_up).filter(|it| !it.is_empty());
         let format = if self.unfinished.is_some() { UNFINISHED } else { FORMAT }
             | given_up.map_or(0, |_| RESTORED)
-            | self.shared.map_or(0, |_| SHARED);
-        codec::encode(
-            format,
-            &(self, IfAny::from(self.unfinished.as_ref()), IfAny::from(given_up), IfAny::from(self.shared)),
-        )
+            | self.shared.map_or(0, |_| SHARED)
+            | self.read_at.map_or(0, |_| READ);
+        let versions = [self.shared, self.read_at].map(IfAny::from);
+        codec::encode(format, &(self, IfAny::from(self.unfinished.as_ref()), IfAny::from(given_up), versions))
     }
 
     /// No transaction that has written other groups too has a higher version. A head that does not keep track must suspect every commit.
@@ -167,9 +176,15 @@ impl Head {
         self.shared = self.shared.and(Some(self.version));
     }
 
+    /// The version that its next commit must be above.
+    pub fn last_in_order(&self) -> u64 {
+        self.version.max(self.read_at.unwrap_or(0))
+    }
+
     /// Gives it the version of a commit.
     pub fn raise(&mut self, version: u64) {
         (self.version, self.given_up.end) = (version, self.given_up.end.min(version));
+        self.read_at = None;
     }
 }
 

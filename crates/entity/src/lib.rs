@@ -106,7 +106,7 @@ pub use read::{
     Bustle, Period, Read, Reply, Unanswered, compare_evaluations, evaluate_once, read, read_metered,
     shared_of,
 };
-pub use read_set::ReadSet;
+pub use read_set::{ReadSet, without_versions};
 pub use restored::{founding_head, is_of_queue, version_of};
 pub use rows::{Changes, MemoryRows, RowChange, Rows, Visit, memory_of_change, scan_changed, within};
 pub use stored::{keys_of, root_of};

@@ -7,6 +7,7 @@
 //!
 //! A *provisional* read set has no snapshot. Its lookups may have seen writes that are never chosen, and another write may then get
 //! the same version. So each of its keys is checked by a hash of the whole entity, even if the group has not been written since.
+//! A write that has no slot yet has no version either, so it is shown and checked [without one](without_versions).
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -23,7 +24,7 @@ use crate::query::{Detail, Order, Probe, Query, Search, Searcher};
 use crate::short_bytes::ShortBytes;
 use crate::stored::Stored;
 use crate::write::{Budget, Changed, Format, Interrupt, Refusal, Subject, Window, Work};
-use crate::{Corrupt, Invalid, Outcome, Rows, codec, layout};
+use crate::{Changes, Corrupt, Invalid, Outcome, Rows, codec, layout};
 
 /// The largest read set. It crosses the WAN with the commit, and every replica may have to check it.
 const MAX_BYTES: usize = 4 << 20;
@@ -260,7 +261,7 @@ impl ReadSet {
             return Ok(());
         }
         let read_set: ReadSet = postcard::from_bytes(encoded).map_err(garbled)?;
-        read_set.check_entities(rows, budget)?;
+        read_set.check_entities(format, rows, budget)?;
         let slots = read_set.queries.iter().filter(|_| since.is_none()).map(|encoded| {
             postcard::from_bytes(encoded).map(|(_, _, slot): (Query, Results, Slot)| slot).map_err(garbled)
         });
@@ -306,12 +307,22 @@ impl ReadSet {
         Ok(())
     }
 
-    fn check_entities<R: Rows>(&self, rows: &R, budget: &mut Budget) -> Result<(), Interrupt<R::Error>> {
+    fn check_entities<R: Rows>(
+        &self,
+        format: Format,
+        rows: &R,
+        budget: &mut Budget,
+    ) -> Result<(), Interrupt<R::Error>> {
+        let has_value = |stored: &[u8], mark| -> Result<bool, Corrupt> {
+            Ok(self.since.is_none()
+                && format >= Format::Six
+                && self.mark_of(&without_version(stored)?)? == mark)
+        };
         for (row, &version) in &self.entities {
             let now = rows.get(row).map_err(Interrupt::Failed)?;
             budget.load_to_check(now.as_ref().map_or(0, |now| now.len()))?;
             match now.as_deref() {
-                Some(now) if self.mark_of(now)? != version => {
+                Some(now) if self.mark_of(now)? != version && !has_value(now, version)? => {
                     return abort(Refusal::ReadChanged(Subject::of(Stored::parse(now)?.entity)));
                 }
                 None if version != MISSING => {
@@ -322,6 +333,19 @@ impl ReadSet {
         }
         Ok(())
     }
+}
+
+fn without_version(stored: &[u8]) -> Result<Bytes, Corrupt> {
+    Ok(Stored::encode(Stored::parse(stored)?.entity, 0, 0))
+}
+
+/// Gives the entities among these changes zero for their versions and times. From format 6 on, a provisional read of such an entity
+/// holds if the entity has the same value, whatever its version is.
+pub fn without_versions(mut changes: Changes) -> Result<Changes, Corrupt> {
+    for stored in changes.iter_mut().filter(|(row, _)| layout::is_entity(row)).flat_map(|it| it.1) {
+        *stored = without_version(stored)?;
+    }
+    Ok(changes)
 }
 
 fn of_entity(row: &[u8], version: u64) -> u64 {

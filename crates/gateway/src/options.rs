@@ -37,9 +37,10 @@ pub struct Options {
     #[arg(long, value_name = "FILE")]
     pub list: Option<PathBuf>,
     /// Make the reads of read-write transactions provisional: faster, but meaningless until the commit succeeds
-    // It saves a distant transaction its barrier, and lets one entity take hundreds of updates a second. It is off because a
-    // program may act on what it has read before it commits. Turn it on for one that never does. See
-    // journal/transactions/provisional-reads.md.
+    // It saves a distant transaction its barrier, and lets one entity take hundreds of updates a second from all regions, where
+    // strict reads allow 16. It is off because a read may show a write that never commits, and a program may act on that
+    // without committing. Turn it on for one that never does. See journal/transactions/provisional-reads.md, and
+    // a-turn-goes-to-a-whole-region.md beside it.
     #[arg(long)]
     pub provisional_reads: bool,
     /// Under heavy load, send to each node at most once in so many milliseconds, so that calls share packets. 0 turns that off

@@ -60,6 +60,8 @@ pub struct Turn {
     pub entity: u32,
     /// Whether it may read as soon as the write before it has been proposed, and not only once that is applied.
     pub is_provisional: bool,
+    /// Whether it may even read as soon as that write has been forwarded. It then shares its region's turn.
+    pub is_chained: bool,
     /// How long its client will wait for the read.
     pub time_left: std::time::Duration,
 }

@@ -48,6 +48,10 @@ fn trap(rule: SpanRule) -> (&'static str, &'static str) {
         }
         SpanRule::FinishIsRecalled => ("idle; begin T wab; run T but finish; rollback T", DENIED),
         SpanRule::FinishIsAboveItsLocks => ("idle; begin U wb; run U; begin T wab", "several versions"),
+        SpanRule::WritesFollowAnEmptyIntent => (
+            "begin V wb; run V; begin W wb; run W; busy b; begin T ra wb; run T; idle; begin U wa; run U",
+            "is above a write that it has missed",
+        ),
         SpanRule::ReadGroupsAreLocked => {
             ("busy b; begin T ra wb; run T but finish; idle; begin U rb wa; run U", ORDER)
         }

@@ -24,6 +24,7 @@ fn transactions_through_gateways_keep_their_promises() {
         "Read hears Aborted",
         "Read hears AfterCommit",
         "Rollback hears HasCommitted",
+        "Rollback hears RolledBackUnconfirmed",
         "Rollback hears Unknown",
         "a first read is made again at the home of another",
         "a write applies after its call has ended",
@@ -45,7 +46,7 @@ fn every_rule_of_the_coordinator_is_needed() {
         println!("without {rule:?}, {} seeds fail, such as {:?}", failures.len(), failures.first());
         let harm = match rule {
             Rule::OnlyOpenTransactionsWrite => "has lost an update",
-            Rule::ProvisionalReadsAreChecked => "has read no one state",
+            Rule::ProvisionalReadsAreChecked | Rule::RollbackIsChecked => "has read no one state",
             _ => ", and has applied",
         };
         assert!(failures.iter().any(|why| why.contains(harm)), "without {rule:?}, nothing {harm}");

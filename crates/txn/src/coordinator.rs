@@ -80,6 +80,8 @@ pub enum Ending {
     CommittedNothing(u64),
     /// Its `Rollback` has succeeded.
     RolledBack,
+    /// It has been rolled back, but its provisional reads were not true, or could not be checked.
+    RolledBackUnconfirmed,
     /// The transaction never commits.
     Aborted,
     /// The commit may have applied, or still may.
@@ -210,6 +212,11 @@ impl Coordinator {
         self.table.touch(id, now).is_some_and(|open| open.held.is_none())
     }
 
+    /// Whether a transaction is open.
+    pub fn is_open(&mut self, id: TxnId, now: Instant) -> bool {
+        self.table.touch(id, now).is_some()
+    }
+
     /// Whether an earlier call has found that a transaction has committed.
     pub fn has_seen_commit(&self, handle: Handle) -> bool {
         self.table.status(handle.id) == Some(TxnStatus::Committed)
@@ -274,9 +281,19 @@ impl Coordinator {
                 }
                 _ => self.commit_nothing(call, time),
             },
-            Ask::Rollback => self.table.close(id, TxnStatus::RolledBack).map(|open| {
-                call.unwanted = open.held;
-                Next::End(Ending::RolledBack)
+            // It is closed first, so that no commit can follow. The check decides only what the client is told.
+            Ask::Rollback => self.table.close(id, TxnStatus::RolledBack).map(|open| match open.held {
+                Some(home)
+                    if home.ticket.is_provisional
+                        && !call.handle.read_only
+                        && !self.is_off(Rule::RollbackIsChecked) =>
+                {
+                    call.send(To::Home(home), Step::Check(home.ticket))
+                }
+                home => {
+                    call.unwanted = home;
+                    Next::End(Ending::RolledBack)
+                }
             }),
         };
         next.unwrap_or_else(|| self.start_after_the_end(call))
@@ -375,6 +392,11 @@ impl Coordinator {
         Next::End(match (step, call.ask.clone()) {
             (Step::Read(_), _) => return self.hear_read(call, heard, now),
             (Step::Check(_), Ask::CommitNothing(time)) => return self.hear_check(call, heard, time),
+            (Step::Check(_), Ask::Rollback) if heard.fate == Fate::Committed => Ending::RolledBack,
+            (Step::Check(_), Ask::Rollback) => {
+                call.unwanted = if let To::Home(home) = to { Some(home) } else { None };
+                Ending::RolledBackUnconfirmed
+            }
             (Step::Settle(_), Ask::Rollback) => match heard.fate {
                 Fate::Committed => Ending::HasCommitted,
                 Fate::Refused | Fate::Cancelled => Ending::RolledBack,

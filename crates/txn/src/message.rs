@@ -24,7 +24,8 @@ pub enum Step {
         /// The encoded root key of the group that decides the transaction. That must be the group of its first mutation.
         primary: Bytes,
     },
-    /// Have the log check the provisional reads at the home that gave this ticket, for a commit without mutations.
+    /// Have the log check the provisional reads at the home that gave this ticket, for a commit without mutations. A `Rollback`
+    /// is sent as such a commit.
     Check(Ticket),
     /// Send one group's part of a commit to which its client gave no id.
     Part,

@@ -13,15 +13,18 @@ pub enum Rule {
     EveryCopyCounts,
     /// A commit without mutations succeeds only once the log has checked the transaction's provisional reads.
     ProvisionalReadsAreChecked,
+    /// So does a `Rollback` that finds such a transaction open.
+    RollbackIsChecked,
 }
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Rule; 5] = [
+    pub const ALL: [Rule; 6] = [
         Rule::RecordBeforeSending,
         Rule::OnlyOpenTransactionsWrite,
         Rule::OnlyAWholeListAcquits,
         Rule::EveryCopyCounts,
         Rule::ProvisionalReadsAreChecked,
+        Rule::RollbackIsChecked,
     ];
 }

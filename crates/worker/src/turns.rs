@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use quorate_entity::{Meter, Outcome, ReadSet, read_metered};
+use quorate_protocol::version::Feature;
 use quorate_protocol::{Answer, Footprint, GroupId, Turn};
 use quorate_storage::Reach;
 
@@ -57,7 +58,11 @@ impl Worker {
         // A query reads only what has been applied.
         let is_provisional = consistency == Consistency::Provisional(txn) && request.read.is_lookup();
         let time_left = deadline.saturating_duration_since(Instant::now());
-        Some(Place { driver, group, turn: Turn { txn, entity, is_provisional, time_left } })
+        // Only format 6 can check a read that has no version. A client from abroad would hold up the chain.
+        let is_chained = is_provisional
+            && !request.is_visiting
+            && self.shared.directory.map().allows(Feature::TransactionFormat6);
+        Some(Place { driver, group, turn: Turn { txn, entity, is_provisional, is_chained, time_left } })
     }
 
     /// The entities that a lookup names, or that a query would find now, if that is quick to tell. Its kind would not do,

@@ -3,19 +3,23 @@
 use bytes::Bytes;
 use quorate_call::errors;
 use quorate_call::options::is_read_only;
-use quorate_entity::pb;
+use quorate_entity::{Outcome, pb};
 use quorate_protocol::TxnId;
+use quorate_txn::home::Writes;
 use quorate_txn::{Issuer, Terms};
 use quorate_worker::uptime;
 use tonic::Status;
 
 use super::Call;
 use super::fence::Patience;
+use super::home::Way;
 use crate::auth::Access;
 use crate::transaction::{Handle, Open, TxnStatus, unguessable};
 
 /// How many ids are tried for one whose fence is not stopped.
 const MAX_DRAWS: usize = 64;
+/// The steps of a transaction over several groups have the lower numbers.
+const CHECK_OF_A_ROLLBACK: u8 = 0x80;
 
 impl Call<'_> {
     /// Opens a transaction with this worker as its home, and returns it with the bytes by which its client names it.
@@ -92,7 +96,15 @@ impl Call<'_> {
     /// them as [`Method::failure`](super::Method::failure) says.
     pub(super) async fn rollback(&self) -> Result<pb::RollbackResponse, Status> {
         let handle = self.handle.expect("a rollback names a transaction");
-        if self.close(handle, TxnStatus::RolledBack) || handle.read_only {
+        let open = self.transactions.borrow_mut().close(self.key(handle), TxnStatus::RolledBack);
+        if let Some(open) = open {
+            if open.is_provisional && open.group.is_some() && !open.is_checked() {
+                Box::pin(self.check_reads(handle, open)).await?;
+            } else {
+                self.drop_snapshot(&open);
+            }
+            return Ok(pb::RollbackResponse {});
+        } else if handle.read_only {
             return Ok(pb::RollbackResponse {});
         }
         let was_told = self.status(handle) == Some(TxnStatus::Committed);
@@ -101,6 +113,16 @@ impl Call<'_> {
             TxnStatus::Committed if was_told => Err(errors::has_committed()),
             TxnStatus::Committed => Err(errors::turns_out_committed()),
             TxnStatus::Sent => Err(errors::forgotten()),
+        }
+    }
+
+    /// Has the log check the provisional reads of a transaction that has been rolled back. That is a commit of nothing under
+    /// another id, so whoever settles the transaction still finds that it has not committed.
+    async fn check_reads(&self, handle: Handle, open: Open) -> Result<(), Status> {
+        let way = Way::Single(handle.id.step(CHECK_OF_A_ROLLBACK));
+        match self.commit_at_home(way, Some(open), Writes::One(None, Vec::new()), 0).await {
+            Ok(Outcome::Committed(_)) => Ok(()),
+            _ => Err(errors::reads_unconfirmed()),
         }
     }
 

@@ -331,22 +331,31 @@ pub enum Dealing {
     Locks(TxnId, Vec<GroupId>),
     /// The primary commits the transaction that has the step's id.
     Decides,
-    /// The primary commits a transaction with these other participants, at a version that only its execution shows.
+    /// The primary commits a transaction that writes these other groups, at a version that only its execution shows.
     Finishes(Vec<GroupId>),
-    /// It commits what one of these has decided, or has a message from or for them.
+    /// It locks its group for this transaction, which has only read there.
+    Reads(TxnId),
+    /// It commits its group's part of this transaction, which that primary has decided.
+    Resolves(TxnId, GroupId),
+    /// It has a message from or for these.
     With(Vec<GroupId>),
 }
 
 /// That, if this is a step of a transaction over several groups or of a queue.
 pub fn dealing(txn: &Txn) -> Option<Dealing> {
     let unpacked = unseal(txn).and_then(unpack)?;
-    Some(match *Body::decode(&unpacked)?.2? {
+    let (_, body, phase) = Body::decode(&unpacked)?;
+    Some(match *phase? {
+        Phase::Lock { holder, others: None } if body.changes().is_empty() => Dealing::Reads(holder.txn),
         Phase::Lock { holder, others } => Dealing::Locks(holder.txn, others?),
         Phase::Decide(_) => Dealing::Decides,
-        Phase::Resolve { holder, .. } => Dealing::With(vec![holder.primary]),
+        Phase::Resolve { holder, .. } => Dealing::Resolves(holder.txn, holder.primary),
         Phase::Deliver { sender, .. } => Dealing::With(vec![sender]),
         Phase::Remove(letters) => Dealing::With(letters.into_iter().map(|(receiver, _)| receiver).collect()),
-        Phase::Finish(finish) => Dealing::Finishes(finish.others.into_iter().map(|it| it.0).collect()),
+        Phase::Finish(finish) => {
+            let written = finish.others.into_iter().filter(|(_, places, _)| !places.is_empty());
+            Dealing::Finishes(written.map(|it| it.0).collect())
+        }
         Phase::Clear { .. } | Phase::Inquire(_) => return None,
     })
 }

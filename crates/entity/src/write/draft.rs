@@ -63,7 +63,7 @@ impl<'a> Draft<'a> {
     /// An empty draft for a transaction of this format that is stamped `now`.
     pub fn new(head: &Head, now: u64, format: Format) -> Draft<'a> {
         Draft {
-            version: now.max(head.version.saturating_add(1)),
+            version: now.max(head.last_in_order().saturating_add(1)),
             now,
             offset: 0,
             format,

@@ -1,8 +1,8 @@
 //! One group's part of a transaction over several. The simulator tests the whole.
 
 use quorate_entity::{
-    Basis, Bustle, Check, Commit, Committed, Finish, Format, Heed, Holder, Intent, Mutation, Outcome, Read,
-    ReadSet, pb, shared_of,
+    Basis, Bustle, Check, Commit, Committed, Dealing, Finish, Format, Heed, Holder, Intent, Mutation,
+    Outcome, Read, ReadSet, dealing, pb, shared_of, version_of,
 };
 
 use crate::build::{delete, increment, insert, int, key, query, scope, upsert};
@@ -186,4 +186,37 @@ fn a_group_is_busy_while_it_has_recent_commits_or_open_records() {
     assert_eq!(bustle(&replica, 0), Bustle(0));
     replica.apply(&[1, 2, 3, 4].map(|number| finish(number, START).into_txn()));
     assert_eq!([0, 2_000_000].map(|now| bustle(&replica, now)), [Bustle(7), Bustle(4)]);
+}
+
+/// Locks a group for a transaction that has only read it, and commits that at this version.
+fn lock_without_mutations(replica: &mut Replica, version: u64) {
+    let lock = Commit::lock(holder(5), None, START, ReadSet::default(), Vec::new());
+    let lock = lock.in_format(Format::Six).into_txn();
+    assert!(matches!(dealing(&lock), Some(Dealing::Reads(txn)) if txn == id(5)));
+    assert!(matches!(replica.apply(&[lock])[0], Outcome::Locked(_)));
+    replica.apply(&[Commit::resolve(holder(5), Some(version)).into_txn()]);
+}
+
+/// Bug 5955.
+#[test]
+fn a_group_that_was_only_read_keeps_its_version_and_is_no_partner() {
+    for is_written in [false, true] {
+        let mut replica = Replica::default();
+        is_written.then(|| replica.write([upsert("U/1", &[])]));
+        let shown = |replica: &Replica| (version_of(replica).unwrap(), shared_of(replica).unwrap());
+        let before = shown(&replica);
+        lock_without_mutations(&mut replica, START + 9_000_000);
+        assert_eq!(shown(&replica), before);
+        assert_eq!(replica.write([upsert("U/1", &[])]).version, START + 9_000_001);
+    }
+    let step = finish(1, START).into_txn();
+    assert!(matches!(dealing(&step), Some(Dealing::Finishes(partners)) if partners.is_empty()));
+}
+
+#[test]
+#[should_panic(expected = "known issue 5955:")]
+fn known_issue_5955_a_group_that_was_only_read_is_not_stored() {
+    let mut replica = Replica::default();
+    lock_without_mutations(&mut replica, START);
+    assert!(replica.rows.0.is_empty(), "known issue 5955: it has a head");
 }

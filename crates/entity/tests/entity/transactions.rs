@@ -170,3 +170,20 @@ fn a_verdict_is_right_and_does_not_depend_on_what_a_replica_has_cached() {
     assert!(warm.effects == cold.effects && outcomes.iter().all(|&count| count > 300), "{outcomes:?}");
     assert!(warm.cost.get().gets < cold.cost.get().gets / 3, "the window saves loads");
 }
+
+#[test]
+fn from_format_6_a_provisional_read_without_a_version_is_checked_by_its_value() {
+    let commits = |format, shown, written| {
+        let (mut ahead, mut replica) = (Replica::default(), Replica::default());
+        ahead.write([upsert("U/1", &[("n", int(shown))])]);
+        let rows = ahead.rows.0.iter().map(|(row, value)| (row.clone(), Some(value.clone()))).collect();
+        ahead.rows.write(quorate_entity::without_versions(rows).unwrap());
+        let read = lookup(&["U/1"]).provisional();
+        assert_eq!(ahead.lookup(&read).found[0].version, 0);
+        replica.write([upsert("U/1", &[("n", int(written))])]);
+        let commit = quorate_entity::Commit::new(id(9), START, START, ahead.read(&read).observed, Vec::new());
+        replica.apply(&[commit.in_format(format).into_txn()])[0].version().is_some()
+    };
+    use quorate_entity::Format::{Five, Six};
+    assert_eq!([commits(Six, 1, 1), commits(Six, 1, 2), commits(Five, 1, 1)], [true, false, false]);
+}

@@ -58,6 +58,7 @@ impl<N: Nodes> Call<'_, N> {
             false => None,
         };
         order.needs.above_version = order.method.writes().then(|| self.highest.get()).flatten();
+        order.is_provisional &= !handle.read_only;
         let mut end = self.within(patience);
         let (mut exchange, mut fate, mut last) =
             (Exchange::new(handle, ask, uptime()), Fate::Nothing, Ok(Message::default()));
@@ -70,6 +71,9 @@ impl<N: Nodes> Call<'_, N> {
                 Next::Send(pause, to, step) => (pause, to, step),
                 Next::End(ending) => return (ending, fate, last),
             };
+            if order.method == Method::Rollback && matches!(order.step, Step::Check(_)) {
+                (order.method, order.request) = (Method::Commit, self.commit_of_nothing(handle).into());
+            }
             // With no time for another step, the last one's failure says more than that the time is over.
             let mut heard = Heard { fate: Fate::Nothing, home: None, has_strays: false, is_passing: false };
             if last.is_ok() || self.nodes.now() + pause < end {
@@ -109,6 +113,18 @@ impl<N: Nodes> Call<'_, N> {
         let request = pb::LookupRequest { project_id, database_id, ..Default::default() }.encode_to_vec();
         let order = Order::plain(Method::Lookup, self.caller.library, request.into());
         self.send(To::Group(None), &order, end).await.1.map(drop)
+    }
+
+    fn commit_of_nothing(&self, handle: Handle) -> Vec<u8> {
+        let [project_id, database_id] = self.database.map(String::from);
+        let selector = pb::commit_request::TransactionSelector::Transaction(handle.to_bytes(self.database));
+        pb::CommitRequest {
+            project_id,
+            database_id,
+            transaction_selector: Some(selector),
+            ..Default::default()
+        }
+        .encode_to_vec()
     }
 
     fn release(&self, handle: Handle, home: Home) {

@@ -3,7 +3,9 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
+use quorate_call::Order;
 use quorate_route::RetryBudget;
+use quorate_txn::Step;
 
 /// The estimate of a percentile moves by about this factor with each sample.
 const STEP: f64 = 0.02;
@@ -43,6 +45,12 @@ impl Hedging {
     pub fn wait(&self, is_write: bool) -> Duration {
         let usual = self.percentiles[usize::from(is_write)].get().unwrap_or(MAX_WAIT);
         (2 * usual.max(self.round.get() * (1 + u32::from(is_write)))).clamp(MIN_WAIT, MAX_WAIT)
+    }
+
+    /// The same for this order. A first provisional read may be waiting for its region's turn. Its copy would take the
+    /// transaction abroad, where it would hold up that region's chain for a round trip.
+    pub fn wait_for(&self, order: &Order, is_write: bool) -> Duration {
+        if order.is_provisional && order.step == Step::Read(None) { MAX_WAIT } else { self.wait(is_write) }
     }
 
     /// Takes one further copy from the budget, if it has that much.

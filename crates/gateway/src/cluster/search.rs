@@ -168,7 +168,8 @@ impl Nodes for Rc<Cluster> {
         let (mut copies, is_write) =
             (Copies::new(self, group, order, &limit), matches!(limit, Limit::Write(_)));
         let (hedging, began) = (&self.known.hedging, uptime());
-        let mut hedge_at = (may_hedge && order.size() <= wire::LARGE).then(|| began + hedging.wait(is_write));
+        let mut hedge_at =
+            (may_hedge && order.size() <= wire::LARGE).then(|| began + hedging.wait_for(order, is_write));
         // The nodes that have a copy or have refused one, and the last refusal.
         let (mut asked, mut refused) = (SmallVec::<[NodeId; 4]>::new(), None);
         let (mut now, mut cause) = (began, None);

@@ -97,6 +97,12 @@ impl Queue {
         unsent.any(|pending| pending.sent.is_none() && pending.txn.writes.includes(entity))
     }
 
+    /// The transaction with this id, if it has been forwarded, and this replica knows of no slot for it.
+    pub fn on_its_way(&self, id: TxnId) -> Option<&Txn> {
+        let is_forwarded = |pending: &&Pending| matches!(pending.sent, Some((_, Place::Peer(..))));
+        Some(&self.pending.get(&id).map(Box::as_ref).filter(is_forwarded)?.txn)
+    }
+
     /// Whether every transaction is on its way to this leader, or in its log.
     pub fn is_all_sent_to(&self, leader: Ballot) -> bool {
         !self.has_unsent()
@@ -361,8 +367,13 @@ impl Group {
         let leader = self.state.leader;
         self.proposer.lease_regions = None;
         let clock = cx.env.links.get(peer).and_then(|link| link.clock());
-        while let Some(pending) = self.queue.next_unsent(|_| true) {
+        while let Some(pending) = self.queue.next_unsent(|pending| !self.turns.chain_holds_back(&pending.txn))
+        {
             pending.sent = Some((leader, Place::Peer(peer, cx.now())));
+            let is_large = pending.txn.body.len() > cx.env.settings.large_entry;
+            if let Some(entity) = self.turns.end_link_with(&pending.txn, is_large) {
+                cx.note_contention(self.id, &[entity]);
+            }
             let Some((clock, standstills)) = clock.filter(|_| pending.may_go(cx)) else { continue };
             cx.env.count(if peer.region == leader.region { Event::Forwarded } else { Event::Relayed });
             pending.copies += 1;
@@ -399,7 +410,9 @@ impl Group {
         let mut too_late = Vec::new();
         while txns.len() < cx.env.settings.batch
             && bytes < ENTRY_BYTES
-            && let Some(pending) = self.queue.next_unsent(|pending| !self.turns.holds_back(&pending.txn))
+            && let Some(pending) = self.queue.next_unsent(|pending| {
+                !self.turns.holds_back(&pending.txn, pending.source.peer().map(|it| it.region), cx.region())
+            })
         {
             // Until `seen_in_log` names the slot, this only keeps it from being taken twice.
             pending.sent = Some((self.state.leader, Place::Slot(Slot(0))));

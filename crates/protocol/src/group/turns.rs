@@ -7,7 +7,9 @@
 //!
 //! It is only a courtesy. Every read is as fresh as it would have been without a turn, and the log decides every commit. So
 //! a turn may be lost or given twice, and whoever waits for too long goes on without one.
-//! See journal/protocol/taking-turns.md.
+//! See journal/protocol/taking-turns.md. With provisional reads a turn goes to a whole region (`chains.rs`).
+
+mod chains;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -15,6 +17,7 @@ use std::time::Duration;
 
 use smallvec::smallvec;
 
+use self::chains::{CHAIN_FOR, Chain, is_of_a_region};
 use super::Group;
 use crate::context::Cx;
 use crate::report::Event;
@@ -43,6 +46,8 @@ pub(super) struct Turns {
     asked: Ballot,
     /// At the leader: the line of each entity.
     lines: BTreeMap<u32, Line>,
+    /// The entities for whose turns this whole region waits, or whose turns it has.
+    chains: Vec<Chain>,
 }
 
 #[derive(Clone, Debug)]
@@ -96,12 +101,21 @@ impl Line {
         self.holder.is_some_and(|holder| txn.belongs_to(holder.place.txn))
     }
 
+    /// Whether a write from this region is part of that region's turn.
+    fn is_held_for(&self, region: RegionId) -> bool {
+        self.holder.is_some_and(|Holder { place, .. }| is_of_a_region(place.txn) && place.region == region)
+    }
+
     /// Takes a place of the region whose turns are the quickest, so that a distant one does not slow all to its own pace. But
     /// of *n* regions that wait, each gets one turn in 2*n* - 1, which is over half of an equal share.
     ///
     /// That is the region's oldest place, unless the line is overloaded. The oldest is then always about to give up.
     /// Scripts: turns/a_distant_region_gets_its_share, turns/an_overloaded_line_serves_who_has_most_time
     fn next(&mut self, now: Instant) -> Option<Place> {
+        // Whole regions go round in order, since a distant one's turn serves as many as a near one's.
+        if let Some(place) = self.places.pop_front_if(|place| is_of_a_region(place.txn)) {
+            return Some(place);
+        }
         let waiting = RegionSet::from_iter(self.places.iter().map(|place| place.region));
         let overdue =
             |region: RegionId| (self.passed_over[region.index()] + 2).checked_sub(2 * waiting.count());
@@ -116,18 +130,28 @@ impl Line {
 
 impl Turns {
     pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty() && self.lines.is_empty()
+        self.waiting.is_empty() && self.lines.is_empty() && self.chains.is_empty()
     }
 
     /// Whether a transaction must wait for another's turn to end. One that has a turn never does, so no two wait for each other.
-    pub fn holds_back(&self, txn: &Txn) -> bool {
-        self.lines.iter().any(|(&entity, line)| line.holder.is_some() && txn.writes.includes(entity))
+    /// It has come `from` another region, or else from this one, which is `own`.
+    pub fn holds_back(&self, txn: &Txn, from: Option<RegionId>, own: RegionId) -> bool {
+        let mut written =
+            self.lines.iter().filter(|&(&entity, _)| txn.writes.includes(entity)).map(|it| it.1);
+        (written.clone().any(|line| line.holder.is_some())
             && !self.lines.values().any(|line| line.is_held_by(txn.id))
+            && !written.any(|line| line.is_held_for(from.unwrap_or(own))))
+            || self.chain_holds_back(txn)
     }
 
     /// Ends the turn of a transaction that gets its slot. Returns the entity if the turn has spared others a conflict.
     pub fn end_with(&mut self, now: Instant, txn: &Txn) -> Option<u32> {
-        let (&entity, line) = self.lines.iter_mut().find(|(_, line)| line.is_held_by(txn.id))?;
+        let in_chain = self.end_link_with(txn, false);
+        let Some((&entity, line)) = self.lines.iter_mut().find(|(_, line)| line.is_held_by(txn.id)) else {
+            let is_shared = |line: &Line| line.holder.is_some_and(|it| is_of_a_region(it.place.txn));
+            let wanted = self.lines.iter().filter(|(_, line)| is_shared(line) && !line.places.is_empty());
+            return wanted.map(|(&entity, _)| entity).find(|&it| txn.writes.includes(it)).or(in_chain);
+        };
         line.end_turn(now);
         (txn.writes.includes(entity) && !line.places.is_empty()).then_some(entity)
     }
@@ -155,6 +179,9 @@ impl Group {
         {
             cx.env.answer(waiter.ticket, answer.clone());
         }
+        if turn.is_chained {
+            return self.turns.leave_chain(turn);
+        }
         self.tell_leader(cx, GroupMessage::LeaveTurn { txn: turn.txn, entity: turn.entity });
     }
 
@@ -163,7 +190,10 @@ impl Group {
     }
 
     fn ask_for_turn(&mut self, cx: &mut Cx, index: usize) {
-        let Waiter { turn: Turn { txn, entity, .. }, began, .. } = self.turns.waiting[index];
+        let Waiter { turn: Turn { txn, entity, is_chained, .. }, began, .. } = self.turns.waiting[index];
+        if is_chained {
+            return self.join_chain(cx, entity, Instant::default());
+        }
         let (leader, waited_ms) = (self.state.leader, cx.now().since(began).as_millis() as u32);
         self.turns.waiting[index].after = None;
         self.tell_leader(cx, GroupMessage::AskTurn { txn, entity, leader, waited_ms });
@@ -185,6 +215,7 @@ impl Group {
     fn follow_with_turns(&mut self, cx: &mut Cx) {
         if std::mem::replace(&mut self.turns.asked, self.state.leader) != self.state.leader {
             self.turns.lines.clear();
+            self.turns.chains.clear();
             (0..self.turns.waiting.len()).for_each(|index| self.ask_for_turn(cx, index));
         }
     }
@@ -197,6 +228,9 @@ impl Group {
                 let began = cx.now() - Duration::from_millis(waited_ms.into());
                 let askers = RegionSet::NONE.with(from.region);
                 self.join_line(cx, entity, Place { txn, region: from.region, askers, began });
+            }
+            GroupMessage::GiveTurn { txn, after } if is_of_a_region(txn) => {
+                self.turns.give_to_chain(txn, after)
             }
             GroupMessage::GiveTurn { txn, after } => {
                 let waiters = self.turns.waiting.iter_mut().filter(|waiter| waiter.turn.txn == txn);
@@ -251,7 +285,8 @@ impl Group {
             let Some(Holder { place, after, until, .. }) = &mut line.holder else { continue };
             if *after <= applied && until.is_none() {
                 let round_trip = cx.env.links.round_trip(now, place.region).unwrap_or_default();
-                *until = Some(now + round_trip.min(2 * PATIENCE) + PATIENCE);
+                let chain = if is_of_a_region(place.txn) { CHAIN_FOR } else { Duration::ZERO };
+                *until = Some(now + round_trip.min(2 * PATIENCE) + chain + PATIENCE);
             }
             if until.is_some_and(|until| until <= now) {
                 cx.env.count(Event::TurnLost);
@@ -266,10 +301,12 @@ impl Group {
             return;
         }
         self.follow_with_turns(cx);
+        self.advance_chains(cx);
         if !self.proposer.is_campaigning() {
             let mut lines = std::mem::take(&mut self.turns.lines);
             lines.retain(|&entity, line| self.serve_line(cx, entity, line));
             self.turns.lines = lines;
+            self.advance_chains(cx);
         }
         let (now, applied, leader) = (cx.now(), self.applied(), self.state.leader.region);
         let has_leader = leader == cx.region() || cx.healthy_peer(leader).is_some();

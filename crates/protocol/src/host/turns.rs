@@ -3,7 +3,7 @@
 use super::Host;
 use crate::context::Cx;
 use crate::group::Input;
-use crate::{Entry, Footprint, GroupId, Instant, Slot, Ticket, Turn};
+use crate::{Entry, Footprint, GroupId, Instant, Slot, Ticket, Turn, Txn, TxnId};
 
 impl Host {
     /// Reports that a conflict has aborted a transaction with these `writes`. Only the caller can tell that from the outcome.
@@ -39,6 +39,12 @@ impl Host {
         self.groups
             .get_busy(group)
             .map_or(Some(Vec::new()), |it| it.proposed(self.env.me.region, after, reads))
+    }
+
+    /// The turn of a transaction that is the present link of its region's chain, and the writes before it that have no slot yet,
+    /// in order. If it takes that turn again, it is answered once all writes before it have been applied.
+    pub fn link_of(&self, group: GroupId, txn: TxnId) -> Option<(Turn, Vec<Txn>)> {
+        self.groups.get_busy(group)?.link_of(txn)
     }
 
     /// Gives up a turn, or the wait for it, because the transaction will send no commit.

@@ -47,6 +47,8 @@ rules! {
     FinishIsRecalled,
     /// A Finish commits at a version that is no lower than any of its Locks'.
     FinishIsAboveItsLocks,
+    /// A group that was locked although it had only been read gives its later writes versions above that transaction's.
+    WritesFollowAnEmptyIntent,
     /// Before a Finish, the groups that were only read are locked, and not merely checked.
     ReadGroupsAreLocked,
     /// Once a Finish has been sent, only a cancellation's answer shows that the transaction never commits.

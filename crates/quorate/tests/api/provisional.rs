@@ -30,6 +30,19 @@ async fn only_what_is_current_commits(client: &Client, path: &str) {
     assert_eq!(client.get(Some(transaction), path).await.unwrap(), 2);
     assert_eq!(code(client.commit(Some(transaction), &[add(path, 100)]).await), Code::Aborted);
     assert_eq!(client.get(None, path).await.unwrap(), 2);
+
+    // A program may roll back because of what it has read, so that is checked too.
+    for (is_overtaken, expected) in [(false, Code::Ok), (true, Code::Aborted)] {
+        let transaction = &client.begin().await.unwrap();
+        client.get(Some(transaction), path).await.unwrap();
+        if is_overtaken {
+            client.commit(None, &[add(path, 1)]).await.unwrap();
+        }
+        assert_eq!(code(client.rollback(transaction).await), expected);
+        assert_eq!(code(client.rollback(transaction).await), Code::Ok);
+        assert_eq!(code(client.commit(Some(transaction), &[add(path, 100)]).await), Code::InvalidArgument);
+    }
+    assert_eq!(client.get(None, path).await.unwrap(), 3);
 }
 
 #[tokio::test(flavor = "multi_thread")]

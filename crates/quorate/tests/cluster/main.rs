@@ -32,6 +32,7 @@ mod majority;
 mod membership;
 mod narrow_links;
 mod newcomers;
+mod numbers;
 mod on_call;
 mod open;
 mod operator;

@@ -1,12 +1,13 @@
 //! What a transaction with provisional reads has been shown, once it has committed.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 
-use crate::client::{Client, key, pb, upsert};
+use crate::build;
+use crate::client::{Client, integer, key, pb, upsert, write};
 use crate::open::connect;
 use crate::rig::Rig;
 
@@ -57,4 +58,58 @@ async fn a_missing_entity_has_a_version_that_its_group_has_had() {
         !made_up.is_empty()
     })
     .await;
+}
+
+/// Bugs 6250 and 6057. Only a read within a region's chain is shown an entity without its version.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_region_hands_its_turn_on_and_no_update_is_lost() {
+    let rig =
+        Rig::start_with(|it| (it.shards, it.gateways, it.provisional_reads) = (Some(4), true, true)).await;
+    let (gateways, root) = (rig.demo.gateways().await.unwrap(), key(&[("Calendar", 1)]));
+    let counter = |count| {
+        write(pb::Entity { key: Some(root.clone()), properties: [("n".into(), build::int(count))].into() })
+    };
+    Client::new(&gateways[0].endpoint).commit(None, vec![counter(0)]).await.unwrap();
+    let (numbers, chained) = (RefCell::new(Vec::new()), Cell::new(0));
+    let book = async |client: &Client, endpoint| {
+        let transaction = client.begin().await?;
+        let within = Some(pb::read_options::ConsistencyType::Transaction(transaction.clone()));
+        let (keys, read_options) =
+            (vec![root.clone()], Some(pb::ReadOptions { consistency_type: within.clone() }));
+        let request =
+            pb::LookupRequest { project_id: "test".into(), keys, read_options, ..Default::default() };
+        let Some(found) = connect(endpoint).lookup(request).await?.into_inner().found.pop() else {
+            return Ok(());
+        };
+        let number = integer(&found.entity.unwrap().properties["n"]) + 1;
+        let ancestor = build::value(pb::value::ValueType::KeyValue(root.clone()));
+        let filters = vec![
+            build::filter("__key__", build::Op::HasAncestor, ancestor),
+            build::filter("n", build::Op::Equal, build::int(number)),
+        ];
+        let filter = Some(build::join(pb::composite_filter::Operator::And, filters));
+        let clashes = pb::Query { filter, ..build::query("K/1", "Event", Vec::new(), &[]) };
+        let is_free = client.query(within, clashes).await?.entity_results.is_empty();
+        let event = pb::Entity {
+            key: Some(key(&[("Calendar", 1), ("Event", number)])),
+            properties: [("n".into(), build::int(number))].into(),
+        };
+        client.commit(Some(transaction), vec![counter(number), write(event)]).await?;
+        assert!(is_free);
+        numbers.borrow_mut().push(number);
+        chained.update(|count| count + usize::from(found.version == 0));
+        Ok::<_, tonic::Status>(())
+    };
+    crate::rig::eventually("ten links have committed after one that had no slot", async || {
+        let bookings = gateways.iter().cycle().take(40).map(async |gateway| {
+            let booked = book(&Client::new(&gateway.endpoint), &gateway.endpoint).await;
+            assert!(booked.as_ref().err().is_none_or(|why| why.code() == tonic::Code::Aborted), "{booked:?}");
+        });
+        join_all(bookings).await;
+        chained.get() >= 10
+    })
+    .await;
+    let mut numbers = numbers.take();
+    numbers.sort_unstable();
+    assert_eq!(numbers, Vec::from_iter(1..=numbers.len() as i64));
 }

@@ -79,7 +79,7 @@ impl World {
         let ask = Ask::Part { group: primary(group).group, is_one_of_several: self.random.bool() };
         let handle = self.draw_handle(gateway);
         self.works[work].commits.0 += 1;
-        self.start(gateway, Call { work, group, handle, ask, mutations });
+        self.start(gateway, Call { work, group, handle, ask, mutations, finds_it_open: false });
     }
 
     fn commit(&mut self, work: usize) {
@@ -106,7 +106,14 @@ impl World {
         self.works[work].commits.0 += usize::from(is_commit);
         self.start(
             gateway,
-            Call { work, group, handle: handle.expect("it is a transaction"), ask, mutations },
+            Call {
+                work,
+                group,
+                handle: handle.expect("it is a transaction"),
+                ask,
+                mutations,
+                finds_it_open: false,
+            },
         );
     }
 
@@ -118,7 +125,9 @@ impl World {
         }
         let is_relayed = ending == Some(Ending::AsHeard);
         match (&ending, &call.ask, last.fate) {
-            (Some(Ending::Aborted), ..) => work.denial = Some("was told ABORTED"),
+            (Some(Ending::Aborted | Ending::RolledBackUnconfirmed), ..) => {
+                work.denial = Some("was told ABORTED")
+            }
             (Some(Ending::RolledBack | Ending::AfterRollback), ..) => work.denial = Some("was rolled back"),
             (_, Ask::Read(_) | Ask::Rollback | Ask::CommitNothing(_), _) => {}
             (_, _, Fate::Committed) if is_relayed => work.is_acknowledged = true,
@@ -130,10 +139,11 @@ impl World {
         if let Some(value) = last.value.filter(|_| is_relayed) {
             work.read.push(value);
         }
-        // Provisional reads count only once their commit has succeeded. A write that was never chosen is negative.
+        // Provisional reads count only once their commit has succeeded, or the `Rollback` that has ended them. A write that was never chosen is negative.
         let has_committed = work.is_acknowledged || matches!(ending, Some(Ending::CommittedNothing(_)));
         let is_one_state = work.read.iter().all(|&value| value >= 0 && value == work.read[0]);
-        let is_excused = is_provisional(call.work) && !has_committed;
+        let has_rolled_back = call.finds_it_open && ending == Some(Ending::RolledBack);
+        let is_excused = is_provisional(call.work) && !has_committed && !has_rolled_back;
         self.require(is_one_state || is_excused, call.work, "has read no one state of its group");
         self.require(!is_given_up, call.work, "has failed, although it only had to wait for its quota");
         let name = |text: String| {

@@ -24,6 +24,8 @@ pub struct Call {
     pub handle: Handle,
     pub ask: Ask,
     pub mutations: Vec<Mutation>,
+    /// Whether its transaction was open when it arrived.
+    pub finds_it_open: bool,
 }
 
 /// One process of a gateway.
@@ -122,7 +124,9 @@ impl World {
             .expect("this list never fails")
     }
 
-    pub(super) fn start(&mut self, gateway: usize, call: Call) {
+    pub(super) fn start(&mut self, gateway: usize, mut call: Call) {
+        call.finds_it_open = matches!(call.ask, Ask::Rollback)
+            && self.gateways[gateway].coordinator.is_open(call.handle.id, self.now);
         let mut exchange = Exchange::new(call.handle, call.ask.clone(), self.now);
         let next = self.gateways[gateway].coordinator.start(&mut exchange, self.now);
         self.follow(gateway, (call, exchange), next, Answer::default());

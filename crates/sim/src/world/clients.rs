@@ -51,10 +51,14 @@ pub struct Pending {
     seen: Option<Mistake>,
 }
 
+/// From this value on, every odd one shares its region's turn.
+const FIRST_CHAINED: u32 = 101;
+
 fn turn_for(write: Write) -> Turn {
     let (txn, entity) = (write.into_txn(0, 0).id, write.keys.0.trailing_zeros());
     let time_left = std::time::Duration::from_millis(if write.value % 16 == 14 { 400 } else { 60_000 });
-    Turn { txn, entity, is_provisional: write.value % 16 == 15, time_left }
+    let is_chained = write.value >= FIRST_CHAINED && write.value % 2 == 1;
+    Turn { txn, entity, is_provisional: is_chained || write.value % 16 == 15, is_chained, time_left }
 }
 
 impl World {

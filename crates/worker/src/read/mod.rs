@@ -85,7 +85,7 @@ impl Worker {
         deadline: Instant,
     ) -> Result<ReadResult, AttemptError> {
         let result = match request.consistency {
-            Consistency::Provisional(_) => Box::pin(self.read_provisionally(request, deadline)).await,
+            Consistency::Provisional(txn) => Box::pin(self.read_provisionally(request, txn, deadline)).await,
             _ => self.read_own_group(request, deadline).await,
         };
         crate::costs::note_read(

@@ -4,7 +4,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 
 use bytes::Bytes;
 use quorate_protocol::rules::{QueueRule, SpanRule};
-use quorate_protocol::{GroupId, Txn, TxnId};
+use quorate_protocol::{Footprint, GroupId, Txn, TxnId};
 
 use super::{Group, Step, hash_of};
 use crate::write::commit::Proposal;
@@ -261,9 +261,15 @@ impl<R: Rows> Group<'_, R> {
         }
         self.unfinished().stop_waiting_for(holder.txn);
         if let Some(intent) = self.unfinished().intent.take_if(|it| it.holder == holder && !it.is_primary) {
-            self.release(&intent, version.map(|it| if SpanRule::VersionIsShared.holds() { it } else { 0 }))?;
-            if version.is_some() {
+            // A group that has only been read keeps its version (bug 5955).
+            let is_unwritten = self.head.has_met_format_six() && intent.writes == Footprint::of([]);
+            let written = version.filter(|_| !is_unwritten);
+            self.release(&intent, written.map(|it| if SpanRule::VersionIsShared.holds() { it } else { 0 }))?;
+            if written.is_some() {
                 self.head.note_shared_commit();
+            } else if let Some(version) = version.filter(|_| SpanRule::WritesFollowAnEmptyIntent.holds()) {
+                self.digest(Some(&version.to_le_bytes()));
+                self.head.read_at = Some(version.max(intent.version));
             }
         } else if self.recall(holder.lock_id(), holder.begun)?.is_none() {
             // The Lock may still be on its way.
