@@ -4,7 +4,7 @@ use quorate_entity::{Outcome, ReadSet, pb};
 
 use crate::build::*;
 use crate::cost::{mailbox, message, newest};
-use crate::replica::{Replica, listing, lookup, txn};
+use crate::replica::{Replica, START, id, listing, lookup, txn};
 
 fn aborts(mut replica: Replica, observed: ReadSet, meanwhile: pb::Mutation) -> bool {
     replica.write([meanwhile]);

@@ -42,22 +42,39 @@ fn checked_snapshot(open: &Open, group: GroupId, read: &Read) -> Option<Snapshot
     latest.map(|&(_, snapshot)| snapshot).or(open.held.snapshot).filter(|_| is_covered)
 }
 
-/// Checks what a transaction has read, on behalf of its latest read. It keeps the reason if something could not be checked.
-struct Checker<'a>(&'a Call<'a>, Cell<Option<Doubt>>);
+/// Checks what a transaction has read, on behalf of its latest read.
+struct Checker<'a> {
+    call: &'a Call<'a>,
+    handle: Handle,
+    /// The reason if something could not be checked.
+    doubt: Cell<Option<Doubt>>,
+    /// A time that the next check is to close first, if the transaction has only the one claim.
+    to_close: Cell<Option<u64>>,
+    /// Whether the claim holds at that time, if the last check has tried that.
+    holds_then: Cell<Option<bool>>,
+}
 
 impl States for Checker<'_> {
     type Error = Status;
 
     async fn check(&self, claim: &Claim, heed: Heed) -> Result<Checked, Status> {
-        let checked = self.0.check_claim(claim, heed, None, self.0.deadline).await;
+        // A check that closes a time and meets no intent has shown all that a plain one would, which saves a round.
+        if let Some(time) = self.to_close.take() {
+            let held = Box::pin(self.call.hold_at(time, std::slice::from_ref(claim), self.handle)).await;
+            self.holds_then.set(Some(held.is_some()));
+            if let Some(&[checked]) = held.as_deref() {
+                return Ok(checked);
+            }
+        }
+        let checked = self.call.check_claim(claim, heed, None, self.call.deadline).await;
         if let Ok(Checked::Unknown(doubt)) = checked {
-            self.1.set(Some(doubt));
+            self.doubt.set(Some(doubt));
         }
         checked.map_err(errors::failed_harmlessly)
     }
 
     async fn end_of_patience(&self) {
-        tokio::time::sleep_until((self.0.began + super::PATIENCE).into()).await
+        tokio::time::sleep_until((self.call.began + super::PATIENCE).into()).await
     }
 }
 
@@ -188,18 +205,18 @@ impl Call<'_> {
         ))
     }
 
-    /// Whether these reads are true at this time, which is no earlier than any of their versions. It closes that to find out.
-    async fn hold_at(&self, time: u64, reads: &Reads, handle: Handle) -> bool {
-        let (claims, end) = (reads.claims(), self.caller.end_of_call(self.deadline));
+    /// The answers of these claims' checks, if they are true at this time, which is no earlier than any of their versions. It
+    /// closes that to find out.
+    async fn hold_at(&self, time: u64, claims: &[Claim], handle: Handle) -> Option<Vec<Checked>> {
+        let end = self.caller.end_of_call(self.deadline);
         // The reply can do without its time, and so must not wait for it to the end.
         let give_up =
             Instant::now() + MAX_WAIT_FOR_TIME.min(end.saturating_duration_since(Instant::now()) / 2);
         let checks =
             claims.iter().map(|it| self.check_claim(it, Heed::Report(handle.id), Some(time), give_up));
-        let hold = |all: Vec<_>| all.iter().all(|it| matches!(it, Ok(Checked::Holds { .. })));
-        !claims.is_empty()
-            && self.router.may_close(time)
-            && timeout_at(give_up.into(), join_all(checks)).await.is_ok_and(hold)
+        (!claims.is_empty() && self.router.may_close(time)).then_some(())?;
+        let all = timeout_at(give_up.into(), join_all(checks)).await.ok()?;
+        all.into_iter().map(|it| it.ok().filter(|it| matches!(it, Checked::Holds { .. }))).collect()
     }
 
     /// Returns the encoded reply that `make` has read, once it is known to fit all other reads of the transaction. `make` is told whether
@@ -222,21 +239,38 @@ impl Call<'_> {
         let renew = |group, slot| {
             table.borrow_mut().touch(key, uptime()).into_iter().for_each(|open| open.reads.renew(group, slot))
         };
-        let checker = Checker(self, Cell::default());
+        let (doubt, to_close, holds_then) = Default::default();
+        let checker = Checker { call: self, handle, doubt, to_close, holds_then };
+        let lacks_time = |period| self.time_within(period, Consistency::Current, 0).is_none();
+        // A close may take longer than a check. That harms only a transaction that would not be aborted by a later change anyway.
+        let may_close_at_once = earlier.is_empty() && !handle.read_only;
+        let make = async || {
+            let ((message, period, kept), seen) = make(is_provisional).await?;
+            let is_one_query = seen.watches.len() == 1 && seen.groups.is_empty();
+            checker
+                .to_close
+                .set((may_close_at_once && is_one_query && lacks_time(period)).then_some(period.from));
+            checker.holds_then.set(None);
+            Ok(((message, period, kept), seen))
+        };
         let stayed = stay(&earlier).await;
         let is_present = stayed.is_none() && handle.read_time.is_none();
         let shown = match stayed {
-            None => spanning::read(&checker, earlier, renew, async || make(is_provisional).await).await?,
+            None => spanning::read(&checker, earlier, renew, make).await?,
             shown => shown,
         };
         if let Some(((message, period, kept), seen)) = shown {
             let mut body = body_of(message);
             // A lookup in a transaction that writes goes without a time, since the wait would give its rivals longer to abort it.
             let wants_time = is_present && (handle.read_only || !seen.watches.is_empty());
-            if wants_time
-                && self.time_within(period, Consistency::Current, 0).is_none()
-                && Box::pin(self.hold_at(period.from, &seen, handle)).await
-            {
+            let is_dated = match checker.holds_then.get() {
+                Some(holds) => holds,
+                None if wants_time && lacks_time(period) => {
+                    Box::pin(self.hold_at(period.from, &seen.claims(), handle)).await.is_some()
+                }
+                None => false,
+            };
+            if is_dated {
                 let mut dated = body.to_vec();
                 read_time::put(self.method, self.read_time_of(period.from), &mut dated, 0);
                 body = dated.into();
@@ -248,7 +282,7 @@ impl Call<'_> {
                 return Ok(body);
             }
         } else {
-            return Err(checker.1.get().map_or_else(
+            return Err(checker.doubt.get().map_or_else(
                 || errors::outdated(handle.read_only),
                 |doubt| errors::aborted(format_args!("contention: {doubt}")),
             ));
