@@ -34,7 +34,7 @@ pub use coordinator::{Ask, Coordinator, Ending, Exchange, Heard, Home, Next, PAT
 pub use echoes::Echoes;
 pub use handle::{BadHandle, Handle, Issuer, Terms};
 pub use list::CommitList;
-pub use message::{Fate, Primary, Report, Step, Ticket};
+pub use message::{Fate, Primary, Report, Step, Ticket, id_of_check};
 pub use reads::{Reads, Seen};
 pub use rules::Rule;
 pub use table::{Full, Open, Table, TxnStatus};

@@ -46,6 +46,12 @@ impl Step {
     }
 }
 
+/// The id under which a log checks a transaction's provisional reads. Under its own, whoever settled a transaction that had been
+/// rolled back would hear that it had committed. The steps of a transaction over several groups have the lower numbers.
+pub fn id_of_check(txn: TxnId) -> TxnId {
+    txn.step(0x80)
+}
+
 /// Names one home of a gateway's transaction. Hedged first reads open several, of which the gateway keeps one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket {

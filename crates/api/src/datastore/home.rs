@@ -11,7 +11,7 @@ use quorate_protocol::{GroupId, Tenant, Txn, TxnId};
 use quorate_route::WRITE_LIFE;
 use quorate_txn::home::{self, Writes};
 use quorate_txn::spanning::{Checked, Claim, Committer, Failure, Logs, Plan, States};
-use quorate_txn::{Fate, Reads};
+use quorate_txn::{Fate, Reads, Step, id_of_check};
 use quorate_worker::{CommitRequest, Consistency, Debt, ReadRequest, SnapshotUse};
 use tonic::Status;
 
@@ -88,6 +88,11 @@ impl home::Home for Home<'_> {
 
     fn name(&self) -> (TxnId, u64, Tenant) {
         match self.way {
+            Way::Gateway(handle)
+                if self.call.caller.errand().is_some_and(|it| matches!(it.step, Step::Check(_))) =>
+            {
+                (id_of_check(handle.id), handle.begun, self.call.tenant)
+            }
             Way::Gateway(handle) | Way::Direct(handle) => (handle.id, handle.begun, self.call.tenant),
             Way::Single(id) => (id, self.call.node.running_time(), self.call.tenant),
         }

@@ -6,7 +6,7 @@ use quorate_call::options::is_read_only;
 use quorate_entity::{Outcome, pb};
 use quorate_protocol::TxnId;
 use quorate_txn::home::Writes;
-use quorate_txn::{Issuer, Terms};
+use quorate_txn::{Issuer, Terms, id_of_check};
 use quorate_worker::uptime;
 use tonic::Status;
 
@@ -18,8 +18,6 @@ use crate::transaction::{Handle, Open, TxnStatus, unguessable};
 
 /// How many ids are tried for one whose fence is not stopped.
 const MAX_DRAWS: usize = 64;
-/// The steps of a transaction over several groups have the lower numbers.
-const CHECK_OF_A_ROLLBACK: u8 = 0x80;
 
 impl Call<'_> {
     /// Opens a transaction with this worker as its home, and returns it with the bytes by which its client names it.
@@ -116,10 +114,9 @@ impl Call<'_> {
         }
     }
 
-    /// Has the log check the provisional reads of a transaction that has been rolled back. That is a commit of nothing under
-    /// another id, so whoever settles the transaction still finds that it has not committed.
+    /// Has the log check the provisional reads of a transaction that has been rolled back.
     async fn check_reads(&self, handle: Handle, open: Open) -> Result<(), Status> {
-        let way = Way::Single(handle.id.step(CHECK_OF_A_ROLLBACK));
+        let way = Way::Single(id_of_check(handle.id));
         match self.commit_at_home(way, Some(open), Writes::One(None, Vec::new()), 0).await {
             Ok(Outcome::Committed(_)) => Ok(()),
             _ => Err(errors::reads_unconfirmed()),

@@ -68,6 +68,8 @@ struct Line {
     /// How many turns have gone to others while each region has been waiting.
     passed_over: [usize; MAX_REGIONS],
     overloaded_until: Instant,
+    /// How many turns have gone to whole regions since one went to a single transaction.
+    regions_in_a_row: usize,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -112,17 +114,24 @@ impl Line {
     /// That is the region's oldest place, unless the line is overloaded. The oldest is then always about to give up.
     /// Scripts: turns/a_distant_region_gets_its_share, turns/an_overloaded_line_serves_who_has_most_time
     fn next(&mut self, now: Instant) -> Option<Place> {
-        // Whole regions go round in order, since a distant one's turn serves as many as a near one's.
-        if let Some(place) = self.places.pop_front_if(|place| is_of_a_region(place.txn)) {
-            return Some(place);
+        // Whole regions go round in order, since a distant one's turn serves as many as a near one's. All single places together get
+        // one turn in each round. Otherwise the hedged copies of reads that have waited for long would crowd the regions out for good.
+        // Script: turns/single_places_do_not_crowd_out_a_region
+        let regions = self.places.iter().filter(|place| is_of_a_region(place.txn)).count();
+        if regions > self.regions_in_a_row || regions == self.places.len() {
+            self.regions_in_a_row += 1;
+            return self.places.remove(self.places.iter().position(|place| is_of_a_region(place.txn))?);
         }
-        let waiting = RegionSet::from_iter(self.places.iter().map(|place| place.region));
+        self.regions_in_a_row = 0;
+        let is_single = |place: &Place| !is_of_a_region(place.txn);
+        let waiting = RegionSet::from_iter(self.places.iter().filter(|it| is_single(it)).map(|it| it.region));
         let overdue =
             |region: RegionId| (self.passed_over[region.index()] + 2).checked_sub(2 * waiting.count());
         let region = waiting.iter().min_by_key(|&it| (Reverse(overdue(it)), self.takes[it.index()]))?;
         waiting.iter().for_each(|other| self.passed_over[other.index()] += 1);
         self.passed_over[region.index()] = 0;
-        let mut places = self.places.iter().enumerate().filter(|(_, place)| place.region == region);
+        let mut places =
+            self.places.iter().enumerate().filter(|(_, it)| it.region == region && is_single(it));
         let (index, _) = if now < self.overloaded_until { places.next_back() } else { places.next() }?;
         self.places.remove(index)
     }

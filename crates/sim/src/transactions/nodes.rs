@@ -5,7 +5,7 @@ use quorate_entity::pb::key::{PathElement, path_element::IdType};
 use quorate_entity::pb::value::ValueType;
 use quorate_entity::{Catalog, Commit, MemoryRows, Mutation, Outcome, Read, ReadSet, Scope, Window, pb};
 use quorate_protocol::{Effort, Entry, Footprint, GroupId, Instant, Partition, Slot, Tenant, Txn, TxnId};
-use quorate_txn::{Fate, Primary, Seen, Step, Table, Ticket, TxnStatus};
+use quorate_txn::{Fate, Primary, Seen, Step, Table, Ticket, TxnStatus, id_of_check};
 
 use super::gateways::Call;
 use super::{GROUPS, World};
@@ -212,7 +212,8 @@ impl World {
             Step::Commit { ticket: Some(ticket), .. } | Step::Check(ticket) => {
                 match homes.seal(ticket.key(handle.id)) {
                     Some(mut open) => {
-                        (group, Commit::new(handle.id, handle.begun, STAMP, open.take_observed(), mutations))
+                        let id = if let Step::Check(_) = step { id_of_check(handle.id) } else { handle.id };
+                        (group, Commit::new(id, handle.begun, STAMP, open.take_observed(), mutations))
                     }
                     None => return reply(self, Answer::of(Fate::NoHome)),
                 }
