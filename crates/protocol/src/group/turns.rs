@@ -33,6 +33,9 @@ const MAX_LINE: usize = 2048;
 /// A line counts as overloaded for this long after a place has run out.
 const OVERLOADED_FOR: Duration = Duration::from_millis(500);
 
+/// While whole regions wait, a single transaction gets a turn after so many of theirs.
+const REGIONS_IN_A_ROW: usize = 5;
+
 /// Places run out well before their requests do, so that no turn goes to a client that is about to give up.
 fn stay_in_line(time_of_request: Duration) -> Duration {
     time_of_request * 3 / 4
@@ -114,11 +117,11 @@ impl Line {
     /// That is the region's oldest place, unless the line is overloaded. The oldest is then always about to give up.
     /// Scripts: turns/a_distant_region_gets_its_share, turns/an_overloaded_line_serves_who_has_most_time
     fn next(&mut self, now: Instant) -> Option<Place> {
-        // Whole regions go round in order, since a distant one's turn serves as many as a near one's. All single places together get
-        // one turn in each round. Otherwise the hedged copies of reads that have waited for long would crowd the regions out for good.
+        // Whole regions go round in order, since a distant one's turn serves as many as a near one's. Single places get only one
+        // turn in several, or the hedged copies of reads that have waited for long would crowd the regions out for good.
         // Script: turns/single_places_do_not_crowd_out_a_region
         let regions = self.places.iter().filter(|place| is_of_a_region(place.txn)).count();
-        if regions > self.regions_in_a_row || regions == self.places.len() {
+        if regions > 0 && (self.regions_in_a_row < REGIONS_IN_A_ROW || regions == self.places.len()) {
             self.regions_in_a_row += 1;
             return self.places.remove(self.places.iter().position(|place| is_of_a_region(place.txn))?);
         }
