@@ -1,6 +1,7 @@
 // New mail. IMAP numbers a folder's messages, and a counter that every delivery had to read would
 // let only one through for each round of consensus. So a delivery reads no counter, and leaves an
 // Arrival without a number. Whoever next looks at the inbox numbers all arrivals together.
+// The commit could take the number itself with __next__, but would then repeat UIDs in a mailbox that has been put back.
 
 package main
 

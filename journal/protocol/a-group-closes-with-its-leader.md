@@ -47,9 +47,27 @@ These are medians of single runs from us-east, on a very busy machine, in millis
 | A lookup of two groups in those three cases | 100; 74; 500 | 4; 5; 5 |
 | A delivery's commit with regions 30 ms apart: healthy; one path 1.5 s slower | 108; 1,147 | 115; 109 |
 
+## A transaction that queries and writes
+
+It took six rounds: the query, its check, a second check that closes the reply's time (bug 4601), the Lock, the commit's check and the Decide. A check that closes a time and meets no intent shows all that a plain one does, so the first two checks are now one.
+That took it from 446 to 387 ms, in single runs beside writes of 70 and 72 ms. Five rounds of 65 ms would be 325. If the closing check fails, the plain one follows, and the reply has no time.
+Only a read-write transaction's first query is treated so. A close can last longer than a check, and a read-only transaction would be aborted by a change in that while, which a writing one would be anyway.
+
 ## What was not built
 
 **A read-only transaction over busy groups still aborts (bug 2283).** The plan was to answer its first read from a closed time, as a lookup outside a transaction is answered. But versions order unrelated commits only as well as the clocks do (bug 4602).
 Say that a fast clock has given the read its time. A commit to one group is acknowledged with a higher version, and then a commit to another is stamped by a slow clock, and gets its slot before that leader has the floor.
 The read shows the second without the first. Transactions are promised to be strictly serializable whatever the clocks show, so that would trade a refusal for a wrong answer.
 A second round cannot tell this case from two concurrent writes, which busy groups always have. Making the whole read in a region that has the groups' leases would be sound, and is why the same read through a gateway succeeds.
+
+A second look found no cheap design that is right. Every write that the read shows must have begun before any write that it misses was acknowledged.
+
+| Design | Why not |
+|---|---|
+| Show the slots that this replica has heard of by one instant, and then take a barrier | The barrier must prove that no later slot was acknowledged by that instant. Busy groups always have a later vote, and nothing says how old that is |
+| Close a time a little ahead, and acknowledge the writes that its floor has lifted only once it is closed everywhere | It is right, but writes would wait for the slowest region again |
+| Lock the groups with empty intents, read, and let go | It is right, but a reader would stop busy groups for two round trips, and a reader's token may not write a log |
+| Read and check under the node's leases, and take a barrier afterwards to prove that the node has not stood still | This is what a gateway's stamp proves beforehand. It looks right, but needs a new rule for leases and a model, and helps only a lease region |
+
+**A new group's first commit still takes two round trips (bug 6501),** and the manual now says so. To skip the Prepare, one region must own the first ballot, and all must know which. A region that follows from the group's id is usually a distant one.
+A first ballot that anybody may use needs four of five votes, and a new rule for every takeover of the first slot.
