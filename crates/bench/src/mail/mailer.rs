@@ -103,7 +103,7 @@ impl Mailer {
                 if kind.is_delivery() && self.data.numbered_deliveries { Kind::DeliverAtOnce } else { kind };
             let Some(user) = popularity[due.phase].pick(slice, worker.home, random) else { return };
             let origin = users.origin(user, kind, random);
-            match worker.origins.contains(&origin) {
+            match worker.origins.contains(&origin) && worker.client.position(user).is_some() {
                 true if draw >= phase.writes + phase.reads => self.launch_large(due, user, origin),
                 true => self.launch(due, Operation { user, origin, kind }, None),
                 false => {}

@@ -197,7 +197,9 @@ impl World {
         }
         for (group, updates) in updates.into_iter().enumerate() {
             if self.value(group, COUNTER) != updates {
-                self.violation.get_or_insert(format!("group {group} has lost an update"));
+                // It is told beside the first violation, which would nearly always hide it.
+                let first = self.violation.take().map(|it| it + "; ").unwrap_or_default();
+                self.violation = Some(format!("{first}group {group} has lost an update"));
             }
         }
     }
