@@ -93,6 +93,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A gateway decides how a transaction ends](transactions/a-gateway-decides-how-a-transaction-ends.md). A list beside the application replaces a second log, and makes every commit apply at most once.
 - [A mail server on top](transactions/a-mail-server.md). Deliveries take no UID, so they never conflict. Reads of what never changes are snapshot reads, because current ones wait in a busy group.
 - [A mailbox that is put back](transactions/a-mailbox-that-is-put-back.md). How the mail server notices a restore or an import, which take its counters back.
+- [A turn goes to a whole region](transactions/a-turn-goes-to-a-whole-region.md). With provisional reads, a region's transactions read one another's commits before those have reached the leader (bugs 6250 and 6057).
 - [A transaction takes effect at most once, whatever the clocks say](transactions/at-most-once-without-clocks.md). How long outcomes are kept, without trusting a clock.
 - [What has changed since a version](transactions/changed-since.md). Queries of `__version__` and `__deleted__` let a device synchronise without a counter that conflicts.
 - [Crates for routing and transactions](transactions/crates-for-routing-and-transactions.md). Nodes, gateways and the simulator share that code.
@@ -107,6 +108,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Reads at an earlier time](transactions/read-time.md). A `read_time` executes logged entries over a kept checkpoint, so that a write stores nothing for it.
 - [A group's rows, and indexes that hold the entity](transactions/rows-and-covering-indexes.md). A group's rows, and a listing in one scan.
 - [The busiest group of a transaction decides it, and takes no lock](transactions/the-busiest-group-decides.md). A shared calendar takes bookings that each also write a guest's group (bug 6051).
+- [A commit takes the next number](transactions/the-next-number.md). A delivery numbers its message without reading the mailbox, and why the mail example still cannot.
 - [The replies of one read show all of a transaction or none](transactions/the-replies-of-one-read.md)
 - [A transaction is compressed once, where it is made](transactions/transactions-are-compressed.md). What a write costs the WAN.
 - [A transaction lives at one node, and the log has the last word](transactions/transactions-at-home.md). Answers that are safe for clients which resend and retry.
