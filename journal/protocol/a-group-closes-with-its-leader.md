@@ -50,7 +50,7 @@ These are medians of single runs from us-east, on a very busy machine, in millis
 ## A transaction that queries and writes
 
 It took six rounds: the query, its check, a second check that closes the reply's time (bug 4601), the Lock, the commit's check and the Decide. A check that closes a time and meets no intent shows all that a plain one does, so the first two checks are now one.
-That took it from 446 to 387 ms, in single runs beside writes of 70 and 72 ms. Five rounds of 65 ms would be 325. If the closing check fails, the plain one follows, and the reply has no time.
+That took it from 446 to 387 ms, in single runs beside writes of 70 and 72 ms. Five rounds of 65 ms would be 325. If the closing check fails, both follow as before. At first the reply then went without its time, and a test on a starved machine met that.
 Only a read-write transaction's first query is treated so. A close can last longer than a check, and a read-only transaction would be aborted by a change in that while, which a writing one would be anyway.
 
 ## What was not built

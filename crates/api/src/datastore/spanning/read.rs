@@ -50,8 +50,8 @@ struct Checker<'a> {
     doubt: Cell<Option<Doubt>>,
     /// A time that the next check is to close first, if the transaction has only the one claim.
     to_close: Cell<Option<u64>>,
-    /// Whether the claim holds at that time, if the last check has tried that.
-    holds_then: Cell<Option<bool>>,
+    /// The last check has found that the claim holds at that time.
+    holds_then: Cell<bool>,
 }
 
 impl States for Checker<'_> {
@@ -61,7 +61,7 @@ impl States for Checker<'_> {
         // A check that closes a time and meets no intent has shown all that a plain one would, which saves a round.
         if let Some(time) = self.to_close.take() {
             let held = Box::pin(self.call.hold_at(time, std::slice::from_ref(claim), self.handle)).await;
-            self.holds_then.set(Some(held.is_some()));
+            self.holds_then.set(held.is_some());
             if let Some(&[checked]) = held.as_deref() {
                 return Ok(checked);
             }
@@ -250,7 +250,7 @@ impl Call<'_> {
             checker
                 .to_close
                 .set((may_close_at_once && is_one_query && lacks_time(period)).then_some(period.from));
-            checker.holds_then.set(None);
+            checker.holds_then.set(false);
             Ok(((message, period, kept), seen))
         };
         let stayed = stay(&earlier).await;
@@ -263,13 +263,10 @@ impl Call<'_> {
             let mut body = body_of(message);
             // A lookup in a transaction that writes goes without a time, since the wait would give its rivals longer to abort it.
             let wants_time = is_present && (handle.read_only || !seen.watches.is_empty());
-            let is_dated = match checker.holds_then.get() {
-                Some(holds) => holds,
-                None if wants_time && lacks_time(period) => {
-                    Box::pin(self.hold_at(period.from, &seen.claims(), handle)).await.is_some()
-                }
-                None => false,
-            };
+            let is_dated = checker.holds_then.get()
+                || (wants_time
+                    && lacks_time(period)
+                    && Box::pin(self.hold_at(period.from, &seen.claims(), handle)).await.is_some());
             if is_dated {
                 let mut dated = body.to_vec();
                 read_time::put(self.method, self.read_time_of(period.from), &mut dated, 0);
