@@ -172,7 +172,8 @@ impl World {
         let (holder, mutations) = self.pair(message);
         let (fingerprint, [own, locked]) = (Fingerprint::of(&mutations), mutations);
         let (primary, other, stamp) = (own.group, locked.group, self.now + 1);
-        let others = vec![(other, Vec::new(), Committed::new(stamp, fingerprint))];
+        let lock = Commit::lock(holder, None, stamp, ReadSet::default(), vec![locked]);
+        let others = vec![(other, vec![1], results_of(lock.clone()))];
         let finish = Finish { holder, version: stamp, fingerprint, places: vec![0], others };
         let mut step = |world: &mut World, group, commit: Commit| {
             world.apply_above(world.now, group, [commit.into_txn()]);
@@ -181,7 +182,7 @@ impl World {
             between(world);
             version
         };
-        step(self, other, Commit::lock(holder, None, stamp, ReadSet::default(), vec![locked]));
+        step(self, other, lock);
         let version = step(self, primary, Commit::finish(finish, stamp, ReadSet::default(), vec![own]));
         step(self, other, Commit::resolve(holder, Some(version)));
         step(self, primary, Commit::clear(holder, &[other]));
@@ -400,4 +401,17 @@ fn read_some(backup: &Backup, time: Option<u64>, only: Option<GroupId>) -> Resul
     };
     Point::choose(backup, time, only)?.read(backup, &all, 2, &take, &drop)?;
     Ok(groups.into_inner().unwrap())
+}
+
+/// What a Lock is told in an empty group.
+fn results_of(lock: Commit) -> Committed {
+    use quorate_entity::{MemoryRows, Outcome, apply};
+    use quorate_protocol::{Effort, Entry, Slot};
+    let (rows, entries) =
+        (MemoryRows::default(), [Entry { txns: [lock.into_txn()].into(), ..Entry::default() }]);
+    let applied = apply(&rows, &Default::default(), Slot(1), &entries, Effort::Long, &mut Default::default());
+    match Outcome::decode(&applied.unwrap().outcomes.remove(0).unwrap()) {
+        Ok(Outcome::Locked(results)) => results,
+        other => panic!("{other:?}"),
+    }
 }
