@@ -10,11 +10,12 @@
 //! A ping waits behind a saturated worker's backlog just as it does behind a link's, and most of that backlog is commits too. So
 //! the same window serves, with a shorter target: every read waits in that queue. See `journal/speed/commits-give-way-first.md`.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use quorate_protocol::{LinkLoad, LinkState, MAX_REGIONS};
+use quorate_protocol::{LinkState, MAX_REGIONS};
 
-use crate::load::OVERLOADED;
+use crate::load::{Load, OVERLOADED};
 
 /// The links are busy for some seconds after the queue to the best majority has been so many seconds long.
 const BUSY: f64 = 0.005;
@@ -27,6 +28,11 @@ const TARGET: f64 = 0.1;
 /// While the workers are saturated, and for some seconds afterwards, this takes the place of both.
 const TARGET_OF_CORES: f64 = 0.03;
 const SATURATED_FOR: f64 = 1.0;
+/// Retries get a shorter queue. Otherwise all calls would be as slow as in an overload, for as long as its backlog lasts.
+const TARGET_OF_RETRIES: f64 = 0.012;
+/// Those hold only for a thread that is hardly ever idle. A ping to one that is idle for this part of the time has not waited
+/// for work, but for a core or a beat, which fewer commits would not change. Such a worker has the limits of links again.
+const IDLE: Range<f64> = 0.05..0.2;
 /// A worker that other programs starve gains nothing from a smaller window than this.
 const MIN_BYTES_OF_CORES: f64 = 48e3;
 /// Below this, a link has room.
@@ -54,6 +60,8 @@ const LONGEST_COMING_BACK: f64 = 0.8;
 const GROWTH: f64 = 24e3;
 /// A level delay that rises by this much at once may be a longer path. That comes in one step, or in two equal ones, one for each direction.
 const STEP: f64 = 0.04;
+/// Busy cores cause no rise this large from one ping to the next. So it may be a longer path, however uneven the delay has been.
+const LEAP: f64 = 0.15;
 /// If the delay changes in any other way within so many seconds, the step was the beginning of a queue.
 const SETTLES_IN: f64 = 1.0;
 /// A queue would have changed in so many seconds, and twice its own length.
@@ -62,6 +70,15 @@ const TEST_FOR: f64 = 2.0;
 const TRUST_FOR: f64 = 8.0;
 /// While commits wait, this part of what is tolerated is put to the test in each second.
 const TOLERANCE_DECAY: f64 = 0.1;
+
+/// Which commits have had to wait for the window.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Demand {
+    None,
+    /// Only those that have been refused before.
+    Retries,
+    New,
+}
 
 /// The state of one worker's window. Times are in seconds.
 #[derive(Default)]
@@ -88,6 +105,8 @@ struct Episode {
 #[derive(Default)]
 struct Path {
     delay: f64,
+    /// Whether that has been measured, and is below the target.
+    was_short: bool,
     tolerated: f64,
     /// For how much longer that is not put to the test again.
     trusted_for: f64,
@@ -136,15 +155,10 @@ impl LinkWindow {
         }
     }
 
-    /// `held` is the bytes in progress, and `is_binding` says that commits have had to wait since the last call.
-    pub fn adjust(
-        &mut self,
-        load: &LinkLoad,
-        pressure: f64,
-        held: usize,
-        is_binding: bool,
-        elapsed: Duration,
-    ) {
+    /// `held` is the bytes in progress, and `demand` is that since the last call.
+    pub fn adjust(&mut self, load: &Load, held: usize, demand: Demand, elapsed: Duration) {
+        let is_binding = demand != Demand::None;
+        let (pressure, idle, load) = (load.pressure(), load.idle, &load.links);
         let (seconds, mut queues) = (elapsed.as_secs_f64().min(0.25), vec![0.0]);
         let window = self.episode.as_ref().map(|episode| episode.bytes);
         for ((path, delay), is_saturated) in self.paths.iter_mut().zip(load.delays).zip(load.are_saturated) {
@@ -160,15 +174,20 @@ impl LinkWindow {
         let of_majority = queues.get(load.needed).copied().unwrap_or(0.0);
         // One long delay is a hiccup, so the smaller of the last two pressures counts.
         let pressure = pressure.min(std::mem::replace(&mut self.last_pressure, pressure));
-        let is_saturated = pressure > OVERLOADED
-            || load.is_saturated
-            || load.are_saturated.iter().filter(|&&it| it).count() > load.needed;
+        let are_peers_saturated = load.are_saturated.iter().filter(|&&it| it).count() > load.needed;
+        let is_saturated = pressure > OVERLOADED || load.is_saturated || are_peers_saturated;
+        let ease = match are_peers_saturated || pressure > OVERLOADED / 2.0 {
+            true => 0.0,
+            false => ((idle - IDLE.start) / (IDLE.end - IDLE.start)).clamp(0.0, 1.0),
+        };
+        let eased = |of_cores: f64, of_links: f64| of_cores + ease * (of_links - of_cores);
+        let of_cores = if demand == Demand::Retries { TARGET_OF_RETRIES } else { TARGET_OF_CORES };
         self.of_majority = of_majority;
         self.stays_busy_for = if of_majority > BUSY { BUSY_FOR } else { self.stays_busy_for - seconds };
         self.stays_saturated_for =
             if is_saturated { SATURATED_FOR } else { self.stays_saturated_for - seconds };
         let (full, target, min_bytes) = match self.stays_saturated_for > 0.0 {
-            true => (TARGET_OF_CORES, TARGET_OF_CORES, MIN_BYTES_OF_CORES),
+            true => (eased(TARGET_OF_CORES, FULL), eased(of_cores, TARGET), MIN_BYTES_OF_CORES),
             false if load.is_coming_back => (
                 FULL,
                 TARGET,
@@ -217,16 +236,18 @@ impl Path {
 
     fn follow(&mut self, delay: f64, may_step: bool, is_binding: bool, seconds: f64) {
         let rise = delay - std::mem::replace(&mut self.delay, delay);
-        let is_level = (delay - self.tolerated).abs() < STEP;
+        let has_leapt = std::mem::replace(&mut self.was_short, delay < TARGET) && rise > LEAP;
+        let is_near = |value: f64, expected: f64| (value - expected).abs() < STEP.max(expected / 4.0);
+        let is_level = is_near(delay, self.tolerated);
         let was_level_for = std::mem::take(&mut self.level_for);
         self.trusted_for -= seconds;
         match &mut self.step {
             Some(_) if is_level => _ = self.step.take_if(|_| was_level_for > SETTLES_IN + delay),
-            Some(step) if step.rise.is_some_and(|first| (rise - first).abs() < STEP) => {
+            Some(step) if step.rise.is_some_and(|first| is_near(rise, first)) => {
                 (self.tolerated, step.rise) = (delay, None)
             }
             Some(step) => (self.tolerated, self.step) = (step.tolerated_before, None),
-            None if may_step && was_level_for > SETTLES_IN / 2.0 && rise > STEP => {
+            None if has_leapt || (may_step && was_level_for > SETTLES_IN / 2.0 && rise > STEP) => {
                 self.step = Some(Step { rise: Some(rise), tolerated_before: self.tolerated });
                 self.tolerated = delay;
                 return;

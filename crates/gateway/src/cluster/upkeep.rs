@@ -95,6 +95,10 @@ impl Cluster {
     fn tick(self: &Rc<Self>, now: Instant, elapsed: Duration) {
         let peers = Vec::from_iter(self.known.peers.borrow().values().cloned());
         self.measure_regions(&peers);
+        let holds_calls = |line: &Line| line.link.window.borrow().holds_calls();
+        self.known
+            .lacks_credit
+            .set(peers.iter().any(|peer| peer.state.borrow().lines.iter().any(holds_calls)));
         tend_windows(&peers, now, elapsed);
         let elapsed = elapsed.min(HELD_UP);
         for peer in &peers {
@@ -104,6 +108,8 @@ impl Cluster {
                 self.dial(peer, Lane::Worker(self.lot as u16), now);
             }
             self.grade(peer, now, elapsed);
+            let wait = peer.state.borrow().wait();
+            peer.state.borrow_mut().wide.adjust(wait, elapsed);
         }
         self.adjust_shares(now, elapsed);
     }
@@ -124,11 +130,15 @@ impl Cluster {
             nodes.splice(.., self.known.nearest_first.borrow().iter().map(of));
             if let [(_, home), others @ ..] = &nodes[..] {
                 shares.adjust(elapsed, *home, others);
-                if self.known.is_way_abroad_full.get() {
-                    shares.hurry_home(*home);
+                if self.are_calls_wanted_home() {
+                    shares.hurry_home(*home, self.known.is_way_abroad_full.get());
                 }
             }
         }
+    }
+
+    fn are_calls_wanted_home(&self) -> bool {
+        self.known.is_way_abroad_full.get() || self.known.is_relief_due.get()
     }
 
     fn measure_regions(&self, peers: &[Rc<Peer>]) {
@@ -153,8 +163,8 @@ impl Cluster {
             peers.iter().filter(move |it| Some(it.id.region) == region).map(|it| it.state.borrow())
         };
         let wait_at_nearest = of(1).map(|it| it.wait()).max().unwrap_or_default();
-        let is_relief_due = of(0).any(|it| it.health.relieves(uptime(), wait_at_nearest));
-        self.known.is_way_abroad_full.set(are_all_full == Some(true) || is_any_narrow || is_relief_due);
+        self.known.is_relief_due.set(of(0).any(|it| it.health.relieves(uptime(), wait_at_nearest)));
+        self.known.is_way_abroad_full.set(are_all_full == Some(true) || is_any_narrow);
         let to_home = self.known.home.get().and_then(|home| paths[home.index()]);
         let mut paths = Vec::from_iter(paths.into_iter().flatten());
         paths.sort_unstable();
@@ -194,7 +204,8 @@ impl Cluster {
         let state = &mut *peer.state.borrow_mut();
         let signs = Signs {
             are_links_full: is_home && now < state.spares_until,
-            is_way_abroad_full: is_home && self.known.is_way_abroad_full.get(),
+            is_way_abroad_full: is_home && self.are_calls_wanted_home(),
+            lacks_credit: self.known.lacks_credit.get(),
             ..state.signs(now, self.known.attentive_since.get())
         };
         if signs.silence >= MAX_SILENCE {
@@ -267,11 +278,12 @@ impl Cluster {
         let (cluster, peer, link) = (self.clone(), peer.clone(), line.link.clone());
         let asking = link.ask("", &Request::Ping);
         spawn_local(async move {
-            let Some(Reply::Pong(mut pong)) = asking.await else { return link.close() };
+            let Some(Reply::Pong(mut pong, behind)) = asking.await else { return link.close() };
             if pong.condition == Condition::Refusing && cluster.has_a_newer_token(&peer, now) {
                 pong.condition = Condition::Unwell;
             }
             peer.state.borrow_mut().hear(&link, &pong, uptime());
+            peer.state.borrow_mut().note_behind(&link, behind.unwrap_or_default());
             cluster.learn(&peer, &link, &pong, now);
             link.window.borrow_mut().serve();
             // Commits are answered late, so only pongs may give credit for them. The next ping goes behind those that have just got some.
@@ -292,12 +304,9 @@ impl Cluster {
         if asked >= known.attentive_since.get() && unticked < HELD_UP {
             peer.state.borrow_mut().measure(link, pong, now);
         }
-        // But its windows must go on opening, even if it is held up all the time.
-        if unticked >= HELD_UP {
-            link.window.borrow_mut().note_silence(unticked);
-        }
+        link.window.borrow_mut().note_hold_up(known.ticked.get() + TICK, now);
         let longest_path = self.longest_path(peer.id.region, link, now.since(asked));
-        link.window.borrow_mut().note_pong(now, now.since(asked), longest_path);
+        link.window.borrow_mut().note_pong(now, now.since(asked), pong.lag, longest_path);
         if is_sparing {
             peer.state.borrow_mut().spares_until = now + SPARES_FOR;
         }
@@ -437,7 +446,7 @@ impl Cluster {
     }
 }
 
-/// Tells the windows of silences, and passes on the credit of calls that were woken and have gone elsewhere.
+/// Tells the windows of silences and hold-ups, and passes on the credit of calls that were woken and have gone elsewhere.
 fn tend_windows(peers: &[Rc<Peer>], now: Instant, elapsed: Duration) {
     let for_each_link = |act: &mut dyn FnMut(usize, &Link)| {
         for peer in peers {
@@ -453,9 +462,10 @@ fn tend_windows(peers: &[Rc<Peer>], now: Instant, elapsed: Duration) {
     for_each_link(&mut |region, link| {
         let (window, own) = (&mut *link.window.borrow_mut(), link.heard.get());
         // Links that share a narrow way are silent by turns, but never all at once, and none of their pings is quick.
-        if elapsed >= HELD_UP || is_silent(heard[region]) || (is_silent(own) && unhindered[region] > own) {
+        if is_silent(heard[region]) || (is_silent(own) && unhindered[region] > own) {
             window.note_silence(elapsed);
         }
+        window.note_hold_up(now - elapsed + TICK, now);
         window.serve();
     });
 }
