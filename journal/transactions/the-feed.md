@@ -49,5 +49,7 @@ These are from `scripts/follow_mail.py --rounds 2 --seconds 15 -- --writes 200 -
 
 The mailboxes fitted in memory, and the load was far below half of saturation. The copy ended equal to an export.
 So did the copies of two projects in a run of the independent check with TLS, tokens and 26 faults, whose consumer was killed every few seconds.
+Two runs with three regions, few kinds of faults, and nearly all hostile clients passed too. Two others failed before the comparison, on a machine with two to six times as many runnable threads as cores.
+One broke the promises of a calm spell, as did a control without the feed. In the other, an order that a fault needed timed out, and that had no control.
 
 **Not built.** A page is evaluated once, and not twice as a read is, so a bit that flips in it or in the ledger goes unnoticed. A consumer that is far behind does not use an index on `__version__` where there is one.
