@@ -76,11 +76,11 @@ def measure(server: str, cores: list[int], rates: str) -> tuple[str, float]:
         demo.terminate()
         demo.wait()
         for config in folder.glob("*/node.toml"):
-            for counters in re.findall(r'^counter_dir = "(.*quorate.*)"', config.read_text(), re.M):
+            for counters in re.findall(r'^counter_dir = "(.*quorate.*)"', config.read_text(), re.MULTILINE):
                 shutil.rmtree(counters, ignore_errors=True)
         shutil.rmtree(folder)
     # The columns are count, failed, done/s, mean, p50 and p99.
-    written, read = (re.findall(rf"^{it}  +(.*)", report, re.M)[0].split() for it in ("write transaction", "current read"))
+    written, read = (re.findall(rf"^{it}  +(.*)", report, re.MULTILINE)[0].split() for it in ("write transaction", "current read"))
     scale = 1e6 / os.sysconf("SC_CLK_TCK") / SECONDS / (float(written[2]) + float(read[2]))
     parts = ", ".join(f"{name} {scale * count:.1f}" for name, count in used.most_common(9))
     wrong = re.findall(r"(\d+) wrong answers", report)[0]
