@@ -221,6 +221,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [The write path near its limit](speed/the-write-path-near-its-limit.md). What is left of a write's CPU, and why no redesign of it would give much.
 - [Warm memory](speed/warm-memory.md). Caches that follow the machine, what that put at risk, and two changes to the allocator whose gain we could not show.
 - [What a gateway costs](speed/what-a-gateway-costs.md). From 170 µs a call to 36, against a target of 30.
+- [What a write copies, and where version 14 lost its CPU](speed/what-a-write-copies.md)
 - [Two packets for each answer, a thread for each cold read, and what is left](speed/what-is-left-of-the-cpu.md). Fewer packets, cheaper cold reads, and why there is no vote log.
 - [What the comparison measured](speed/what-the-comparison-measured.md). Its most reads were of users that do not exist.
 - [What the new features cost those who do not use them](speed/what-the-features-cost-mail.md). `mail` before and after each of them.

@@ -13,20 +13,11 @@ use crate::memory::usage::Class;
 use crate::parts::Parts;
 use crate::vote_log::record::{Logged, Position};
 
-/// The processor's cache can keep so many groups.
-const MAX_PREFETCHED: usize = 32;
-
 /// Logs a batch and makes it visible. It never waits for the disk.
 pub fn append(parts: &Parts, partition: Partition, batch: Batch) {
     let forgets = batch.records.iter().any(|record| matches!(record, Record::Forget(_)));
     let (mut records, mut bytes) = (Vec::with_capacity(batch.records.len() + 1), 0);
     let (mut memory, mut to_clear) = (parts.memory(partition), Vec::new());
-    // A confirmation comes some time after its apply, when the group has left the processor's cache.
-    let states = batch.records.iter().filter_map(|record| match *record {
-        Record::AcceptorState(group, state) if state.confirmed.slot >= state.highest => Some(group),
-        _ => None,
-    });
-    memory.prefetch(states.take(MAX_PREFETCHED));
     for record in batch.records {
         records.push(match record {
             Record::AcceptorState(group, state) => {
