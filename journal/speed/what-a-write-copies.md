@@ -102,4 +102,12 @@ A write at 0.7 would have to lose 370 µs, which is more than half of all the wo
 | One table of changed groups for a partition, and not one for each shard | 0.3% |
 | Keep a checkpoint's buffer, to save its page faults | 0.7% of a node, for up to 256 MB that stay resident |
 
-Allocations were not counted again, and the changes move that count by only a few. The machine has no counters of instructions, and a node crashes under Valgrind 3.19, where `rustix` looks for the vDSO.
+## Instructions
+
+The machine has no counters of instructions, and a node crashes under Valgrind 3.19, where `rustix` looks for the vDSO. But the store's own example runs there:
+
+    valgrind --tool=callgrind target/release/examples/replica /dev/shm/replica --users 1000 --messages 3 --rate 250 --reads 250 --seconds 10 --unconfirmed 0
+
+After the changes, the store takes about **139,000 instructions for a write at one replica**, without its background threads: 48,000 to execute, 39,000 to pack twice and check, 12,000 to log the vote, and 40,000 for the rest.
+A second run's forecasts were within 4% of the first's. At two instructions a cycle, the store alone would take 27 µs of the 39 that were estimated for the whole replica. So that estimate is too low for this code, even with every cache warm.
+The count is as flat as the profile: of a forecast's instructions, checksums of long values have 12%, `memcpy` 6%, and nothing else over 5%. Allocations were not counted again.
