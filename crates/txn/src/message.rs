@@ -24,7 +24,8 @@ pub enum Step {
         /// The encoded root key of the group that decides the transaction. That must be the group of its first mutation.
         primary: Bytes,
     },
-    /// Have the log check the provisional reads at the home that gave this ticket, for a commit without mutations.
+    /// Have the log check the provisional reads at the home that gave this ticket, for a commit without mutations. A `Rollback`
+    /// is sent as such a commit.
     Check(Ticket),
     /// Send one group's part of a commit to which its client gave no id.
     Part,
@@ -43,6 +44,12 @@ impl Step {
             Step::Plain | Step::Part | Step::Settle(_) => None,
         }
     }
+}
+
+/// The id under which a log checks a transaction's provisional reads. Under its own, whoever settled a transaction that had been
+/// rolled back would hear that it had committed. The steps of a transaction over several groups have the lower numbers.
+pub fn id_of_check(txn: TxnId) -> TxnId {
+    txn.step(0x80)
 }
 
 /// Names one home of a gateway's transaction. Hedged first reads open several, of which the gateway keeps one.
