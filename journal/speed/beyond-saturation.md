@@ -43,6 +43,14 @@ So the one window now aims at 12 ms while only retries wait. That form has not r
 | The gate | 45 to 58 |
 | A target of 12 ms | Under 20 |
 
+On a very busy machine, five nodes shared two cores, and `mail` went from 700 writes a second to 2,370 for 12 s. The builds ran in turn. The ranges overlap, so **these runs show no gain on real processes.** No answer was wrong.
+
+| | `48466a72` | With the rules of this entry |
+|---|---|---|
+| Writes a second in the overload | 1,063; 497; 790 | 819; 1,093; 605 |
+| Write p50 from 5 to 10 s later, ms | 317; 358; 135 | 188; 521; 257 |
+| Write p99 then | 1,153; 3,944; 827 | 740; 5,710; 3,277 |
+
 ## A worker with idle time holds no commits
 
 On virtual machines at the peak's load for each, nodes held commits for up to 3 s while their workers were 60 to 70% busy. The main cause there was a wrong shortest round trip. But the window made it worse.
