@@ -29,7 +29,7 @@ mod start;
 
 pub use quorate_cluster::{
     ClusterMap, Command, Damage, ID_COUNTER_GROUP, LostShard, MapVersion, Member, Place, Progress, Role,
-    SYSTEM_GROUP, Share,
+    SYSTEM_GROUP, Share, USUAL_WEIGHT,
 };
 pub use quorate_protocol::Quorum;
 pub use quorate_route::{Error, STOPPED, WRITE_LIFE};
@@ -50,5 +50,5 @@ pub use membership::{
 };
 pub use node::Node;
 pub use peer_rpc::Service;
-pub use router::{Bookmark, Cut, Gathered, PageSize, RECENT_MICROS, Router, Watch, WatchError};
+pub use router::{Bookmark, Cut, FeedError, Gathered, PageSize, RECENT_MICROS, Router, Watch, WatchError};
 pub use start::{check_folder, control_runtime};
