@@ -41,7 +41,8 @@ These are single runs with little optimisation, on eight shared cores of a machi
 
 | | Before | Now |
 |---|---|---|
-| `bench hot --scenario contended --provisional-reads`, at 80 a second | 30, on a quieter machine | All, with no abort. The p50 was 458 ms, and the p99 1,319 |
+| `bench hot --scenario contended --provisional-reads`, at 80 a second | 30, on a quieter machine | All, with no abort. The p50 / p99 were 458 / 1,319 ms, and later 290 / 736 |
+| The same at 400 a second | | 67 a second. The others failed, since those cores made each link too slow, or so we think. It was not traced |
 | Script 6057 | It fails | 800 of 800, with a median of 100 ms. Beside other runs on the same cores it failed twice |
 | Script 6250, whose client is slower: done within 3 s, each second | 5.6 | 16.2, and 0.1 at the highest load |
 | The same at 40 a second with 30 ms in each transaction, both at once | 0.1 | 0.1 |

@@ -46,7 +46,7 @@ These are single runs on eight cores of a machine whose load was over 100, with 
 
 | `quorate bench hot --scenario` | Done | Gaps or doubles | p50 / p99, ms |
 |---|---|---|---|
-| `deliveries`, three runs | All of 1,000 a second | None | 290 / 928, 257 / 662, 171 / 525 |
+| `deliveries`, four runs | All of 1,000 a second | None | 290 / 928, 257 / 662, 171 / 525, 159 / 343 |
 | `deliveries --rate 200` | All | None | 86 / 161 |
 | `dark-deliveries --rate 500` | All from the other regions | None | |
 
