@@ -25,6 +25,21 @@ These are single runs of `quorate bench aged --half-random --mailboxes 150 --pha
 
 A small store says little about the peak, since level 0 and the tables that compactions keep take 200 to 300 MB whatever its size.
 
+## A larger store
+
+The same command with `--mailboxes 1200` makes 4.4 GB, in level 0 and four more. These single runs had all the changes, and cores so overloaded that checkpoints waited all the time. **Both were stopped before every message had been replaced,** and a store of 30 GB was not tried.
+
+| | Sixfold, before ([from here](packed-tables.md#peaks-and-the-cost-of-six-levels), 4.66 GB) | **Eightfold** | Tenfold |
+|---|---|---|---|
+| Disk bytes for each sent, after filling | 0.568 | 0.565 | 0.564 |
+| Written bytes for each sent | 8.5 | 9.0 | 9.6 |
+| Peak while filling | 1.04 | 1.05 | 1.05 |
+| Peak while replacing | | 1.25 | 1.25 |
+| Share of the messages replaced by then, by the bytes flushed | | A third | Seven eighths |
+
+The sizes had levelled off in both. About 0.1 of the peak is the backlog and the tables that compactions keep, which is a smaller share of a larger store.
+**The writes did not fall.** They are what levels cost: with tenfold ones, the last level wrote 5 bytes for each that reached it, and took three fifths of compaction's CPU. CPU sizes the fleet before the disks do, so we took the smallest ratio that we expected to leave a margin under 1.3. Sixfold levels would hide a fifth, and come to about 1.3 at this size.
+
 ## The other layout
 
 [The patch](tiered-levels.patch) gives the rows RocksDB's tiered compaction, which merges with the last level a part at a time once the others have 15% of its size. It writes a quarter to a third less. But its large merges keep old and new tables side by side, and so it lost by far.

@@ -67,6 +67,7 @@ These have the half-random text and `cache_mib = 16`. By their sizes, the larger
 
 So space now comes back whole after every phase. **The aim of a peak under 1.3 is not shown for replacing and for mass deletion.** History cannot be turned off, and the least of it keeps a snapshot for 70 s. The store was replaced in 150 s, so that snapshot alone can explain 0.47 of the 0.74.
 That is arithmetic, and no run without it was made. The node also took only a third of the rate that it was offered, so this was no run with cores to spare. A store of 30 GB was not tried.
+[A later trace](a-bound-on-the-backlog.md) found two larger causes.
 
 The sixth level costs 24 µs and 1.9 written bytes more. Over the old layout, a delivery costs each replica about 160 µs more, as the design had guessed. But the writes are 8.5 bytes for each byte sent, where it had guessed about 6.
 A family of its own for large rows, with tiered upper levels, would write less. It was not built.
