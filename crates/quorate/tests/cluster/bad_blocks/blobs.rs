@@ -6,7 +6,7 @@ use quorate_lab::{Fault, Region};
 
 use super::{GROUPS, THREE, overwrite, read_part, repaired, sample};
 use crate::open::insist;
-use crate::recovery::{preload, restart_into_tables, to_nodes, was_found_damaged};
+use crate::recovery::{preload, to_nodes, was_found_damaged};
 use crate::released::{start_with_settings, take_turn};
 use crate::rig::{Rig, eventually};
 
@@ -36,7 +36,13 @@ async fn bad_blobs_in_three_regions_are_repaired_before_an_upgrade_and_during_th
     })
     .await;
     preload(&rig, (1..=GROUPS).map(|group| (group, 1, 5000))).await;
-    restart_into_tables(&rig, &Region::ALL).await;
+    // An apply becomes durable with its node's next vote, and one region's groups are spread over two nodes.
+    for part in 2..=3 {
+        eventually("every node has applied it", async || rig.verifies()).await;
+        preload(&rig, (1..=GROUPS).map(|group| (group, part, 10))).await;
+    }
+    to_nodes(&rig, &Region::ALL, |node| Fault::Kill { node }).await;
+    rig.mend().await;
     let mut expected = Vec::new();
     for group in 1..=GROUPS {
         expected.push((group, sample(&rig, group).await, read_part(&rig, Region::EuEast, group).await));
