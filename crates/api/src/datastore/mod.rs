@@ -6,6 +6,7 @@ mod continued;
 mod cut;
 mod deferred;
 mod erasure;
+mod feed;
 mod fence;
 mod forward;
 mod gateway;
@@ -25,6 +26,7 @@ mod reservations;
 mod retry;
 mod scan;
 mod spanning;
+mod statistics;
 mod warm;
 mod watch;
 
@@ -362,7 +364,7 @@ impl Datastore {
         let began = is_timed.then(Instant::now);
         let reply = match call.caller.errand() {
             Some(errand) => Box::pin(call.run_errand(errand, action, size)).await,
-            None => call.answer(action, size).await,
+            None => Box::pin(call.answer(action, size)).await,
         }?;
         let reply = if method == Method::RunQuery { call.with_rest(reply)? } else { reply };
         Ok(if let Some(began) = began { read::timed(&reply, began.elapsed()) } else { reply })
@@ -467,9 +469,13 @@ impl Call<'_> {
                 Box::pin(self.commit(writes, size)).await
             }
             Action::Commit(writes) => Box::pin(self.commit_unless_a_copy(writes, size)).await,
-            Action::Global(query, options) => Box::pin(self.read(Wanted::Query(query), options)).await,
+            Action::Global(query, options) => match query.of_statistics() {
+                Some(database) => Box::pin(self.query_statistics(*query, database, options)).await,
+                None => Box::pin(self.read(Wanted::Query(query), options)).await,
+            },
             Action::Index(call) => Box::pin(self.manage_indexes(*call)).await,
             Action::Scan(scan) => Box::pin(self.scan(*scan)).await,
+            Action::Feed(feed) => Box::pin(self.feed(*feed)).await,
             Action::Rollback => Ok(Message::of(&Box::pin(self.rollback()).await?)),
             Action::AllocateIds(keys) => Box::pin(self.allocate_ids(keys, size)).await,
             Action::ReserveIds(keys) => Box::pin(self.reserve_ids(keys, size)).await,
