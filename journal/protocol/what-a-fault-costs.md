@@ -71,6 +71,7 @@ These followed the reboots, and most began with a backlog.
 - **A dead node:** the write p99 was 569, 1,241 and 1,405 ms without `l`, and 1,210, 2,003 and 2,560 with it. We had guessed that the doubled grant was what writes waited for. [Its patch](what-a-fault-costs-shorter-grants.patch) is kept.
 - **A region that is 500 ms slower** failed 23 and 103 operations without the changes, and 87 and 849 with them, so `w` showed no gain there. At a light load, its failed calls had been commits that waited for a window which took the path for a queue, and `w` ends that in the admission's own simulation.
   Under load it flaps for another reason. While the cores are short, a node may be 1.4 s late and stay well, and its gateway finds every way abroad full. So the calls are at home whenever two regions are saturated, and abroad in between.
+  Since these runs, that excuse is denied to a node that is not saturated, if it alone is far from a majority. Its calls then stay abroad, which keeps it from being saturated. Only the simulator has shown that.
 - **All paths 60 ms longer,** with ten light seconds before the full load: 2 operations and 15 calls failed without the changes, with a write p99 of 2,101 ms. With them none failed, and it was 513.
 
 ## Not measured

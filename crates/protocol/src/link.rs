@@ -352,7 +352,8 @@ impl Env {
     /// A node that is coming back expects a queue: the answers to its region's calls take several times the bandwidth of votes,
     /// until it takes those calls back. Script: health/a_node_that_comes_back_tells_a_queue_from_silence
     pub fn hears_majority(&self) -> bool {
-        let expects_queue = self.expects_queues() || self.backlog.is_coming_back;
+        let is_of_cores = self.are_cores_short() && !self.is_far_from_the_others();
+        let expects_queue = self.links.state.is_full() || is_of_cores || self.backlog.is_coming_back;
         let within = self.settings.suspect_after;
         let mut heard = RegionSet::NONE.with(self.me.region);
         let mut prompt =
@@ -362,6 +363,22 @@ impl Env {
                 heard = heard.with(peer.region);
                 heard.count() >= self.quorum().majority()
             })
+    }
+
+    /// Whether this node has time, and has long been late to every majority, while a majority of the others are not. Short cores
+    /// do not explain that. If they excused it, its calls would come and go with the others' load (bug 6105).
+    /// Script: health/short_cores_do_not_excuse_a_region_that_is_far_away
+    fn is_far_from_the_others(&self) -> bool {
+        let (majority, within) = (self.quorum().majority(), self.settings.suspect_after);
+        let is_near_a_majority = |trips: &[u16]| {
+            trips.iter().filter(|&&ms| Duration::from_millis(ms.into()) < within).count() >= majority
+        };
+        if self.links.is_saturated || is_near_a_majority(&self.round_trips_ms()) {
+            return false;
+        }
+        let is_near = |link: &Link| link.health().is_some_and(|it| is_near_a_majority(&it.round_trips_ms));
+        let near = self.links.all.iter().filter(|(_, link)| link.is_reachable(self.now) && is_near(link));
+        near.map(|(peer, _)| peer.region).collect::<RegionSet>().count() >= majority
     }
 
     pub fn round_trips_ms(&self) -> PerRegion<u16> {
