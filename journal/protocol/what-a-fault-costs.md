@@ -74,6 +74,14 @@ These followed the reboots, and most began with a backlog.
   Since these runs, that excuse is denied to a node that is not saturated, if it alone is far from a majority. Its calls then stay abroad, which keeps it from being saturated. Only the simulator has shown that.
 - **All paths 60 ms longer,** with ten light seconds before the full load: 2 operations and 15 calls failed without the changes, with a write p99 of 2,101 ms. With them none failed, and it was 513.
 
+## On a busy machine
+
+**Narrow links are no better.** `quorate bench rejoin --users 24000 --writes 150 --links 4 --partitions 2 --no-large-bodies` has links of 7 Mbit/s. In one run each, side by side, the final code failed 760 operations and `48466a72` failed 453. Both took 23 to 24 s for the summaries.
+The calls come home at once there, as before, because their answers fill the way abroad.
+
+`quorate bench strain` at 60 to 100 writes a second failed no call beside a slow region or through reboots. The slow region's write p99 was 2,658 ms, against a target of 2,000. Its users' transactions take over a second, and we suspect those that conflict and run again.
+Behind the narrow link, 94% of the possible writes were done, but the median read took 1,031 ms, where 200 are allowed. That was not traced.
+
 ## Not measured
 
-Narrow links, millions of stale groups, several workers, real disks, and `s`, `r` and `t` by themselves.
+Millions of stale groups, several workers, real disks, and `s`, `r` and `t` by themselves.
