@@ -3,14 +3,16 @@
 use bytes::Bytes;
 use quorate_call::errors;
 use quorate_call::options::is_read_only;
-use quorate_entity::pb;
+use quorate_entity::{Outcome, pb};
 use quorate_protocol::TxnId;
-use quorate_txn::{Issuer, Terms};
+use quorate_txn::home::Writes;
+use quorate_txn::{Issuer, Terms, id_of_check};
 use quorate_worker::uptime;
 use tonic::Status;
 
 use super::Call;
 use super::fence::Patience;
+use super::home::Way;
 use crate::auth::Access;
 use crate::transaction::{Handle, Open, TxnStatus, unguessable};
 
@@ -92,7 +94,15 @@ impl Call<'_> {
     /// them as [`Method::failure`](super::Method::failure) says.
     pub(super) async fn rollback(&self) -> Result<pb::RollbackResponse, Status> {
         let handle = self.handle.expect("a rollback names a transaction");
-        if self.close(handle, TxnStatus::RolledBack) || handle.read_only {
+        let open = self.transactions.borrow_mut().close(self.key(handle), TxnStatus::RolledBack);
+        if let Some(open) = open {
+            if open.is_provisional && open.group.is_some() && !open.is_checked() {
+                Box::pin(self.check_reads(handle, open)).await?;
+            } else {
+                self.drop_snapshot(&open);
+            }
+            return Ok(pb::RollbackResponse {});
+        } else if handle.read_only {
             return Ok(pb::RollbackResponse {});
         }
         let was_told = self.status(handle) == Some(TxnStatus::Committed);
@@ -104,6 +114,15 @@ impl Call<'_> {
         }
     }
 
+    /// Has the log check the provisional reads of a transaction that has been rolled back.
+    async fn check_reads(&self, handle: Handle, open: Open) -> Result<(), Status> {
+        let way = Way::Single(id_of_check(handle.id));
+        match self.commit_at_home(way, Some(open), Writes::One(None, Vec::new()), 0).await {
+            Ok(Outcome::Committed(_)) => Ok(()),
+            _ => Err(errors::reads_unconfirmed()),
+        }
+    }
+
     /// Why a read cannot be made in a transaction that is not open here.
     pub(super) async fn refuse_read(&self, handle: Handle) -> Status {
         let status = match self.status(handle) {
@@ -112,7 +131,7 @@ impl Call<'_> {
             Some(status) => status,
             None if handle.read_only => TxnStatus::Abandoned,
             None if matches!(handle.issuer, Issuer::Gateway { .. }) => return errors::of_another_gateway(),
-            None => match self.fate(handle, Patience::Brief).await {
+            None => match Box::pin(self.fate(handle, Patience::Brief)).await {
                 Ok(status) => status,
                 Err(failure) => {
                     let advice = "the node that held this transaction is out of reach, or no longer knows it, and no \

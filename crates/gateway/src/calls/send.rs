@@ -8,6 +8,7 @@ use quorate_call::relay::HighestVersion;
 use quorate_call::{Message, Method, Order, failed_harmlessly, wire};
 use quorate_entity::{pb, tenant_of};
 use quorate_port::{Caller, Delivery};
+use quorate_protocol::GroupId;
 use quorate_route::Error;
 use quorate_transport::uptime;
 use quorate_txn::{Ask, Coordinator, Ending, Exchange, Fate, Handle, Heard, Home, Next, Report, Step, To};
@@ -58,6 +59,7 @@ impl<N: Nodes> Call<'_, N> {
             false => None,
         };
         order.needs.above_version = order.method.writes().then(|| self.highest.get()).flatten();
+        order.is_provisional &= !handle.read_only;
         let mut end = self.within(patience);
         let (mut exchange, mut fate, mut last) =
             (Exchange::new(handle, ask, uptime()), Fate::Nothing, Ok(Message::default()));
@@ -70,6 +72,9 @@ impl<N: Nodes> Call<'_, N> {
                 Next::Send(pause, to, step) => (pause, to, step),
                 Next::End(ending) => return (ending, fate, last),
             };
+            if order.method == Method::Rollback && matches!(order.step, Step::Check(_)) {
+                (order.method, order.request) = (Method::Commit, self.commit_of_nothing(handle).into());
+            }
             // With no time for another step, the last one's failure says more than that the time is over.
             let mut heard = Heard { fate: Fate::Nothing, home: None, has_strays: false, is_passing: false };
             if last.is_ok() || self.nodes.now() + pause < end {
@@ -103,12 +108,31 @@ impl<N: Nodes> Call<'_, N> {
         timeout_at(self.end.into(), room.acquire_many(bytes.min(UPLOAD_BYTES) as u32)).await.ok()?.ok()
     }
 
+    /// Waits until one group of a wide commit has its turn. A commit that ran out of time would be left half done, so after a
+    /// quarter of what is left the group is sent anyway.
+    pub async fn await_place(&self, group: GroupId) -> impl Sized {
+        let last = self.within(self.end.saturating_duration_since(self.nodes.now()) / 4);
+        timeout_at(last.into(), self.nodes.pace_wide(tenant_of(self.database[0].as_bytes()), group)).await
+    }
+
     /// Fails unless the gateway's token has a right to the project. Only nodes know that, so one is sent a lookup of no keys.
     pub async fn check_rights(&self, end: Instant) -> Result<(), Status> {
         let [project_id, database_id] = self.database.map(String::from);
         let request = pb::LookupRequest { project_id, database_id, ..Default::default() }.encode_to_vec();
         let order = Order::plain(Method::Lookup, self.caller.library, request.into());
         self.send(To::Group(None), &order, end).await.1.map(drop)
+    }
+
+    fn commit_of_nothing(&self, handle: Handle) -> Vec<u8> {
+        let [project_id, database_id] = self.database.map(String::from);
+        let selector = pb::commit_request::TransactionSelector::Transaction(handle.to_bytes(self.database));
+        pb::CommitRequest {
+            project_id,
+            database_id,
+            transaction_selector: Some(selector),
+            ..Default::default()
+        }
+        .encode_to_vec()
     }
 
     fn release(&self, handle: Handle, home: Home) {
