@@ -95,9 +95,11 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A gateway decides how a transaction ends](transactions/a-gateway-decides-how-a-transaction-ends.md). A list beside the application replaces a second log, and makes every commit apply at most once.
 - [A mail server on top](transactions/a-mail-server.md). Deliveries take no UID, so they never conflict. Reads of what never changes are snapshot reads, because current ones wait in a busy group.
 - [A mailbox that is put back](transactions/a-mailbox-that-is-put-back.md). How the mail server notices a restore or an import, which take its counters back.
+- [A turn goes to a whole region](transactions/a-turn-goes-to-a-whole-region.md). With provisional reads, a region's transactions read one another's commits before those have reached the leader (bugs 6250 and 6057).
 - [A transaction takes effect at most once, whatever the clocks say](transactions/at-most-once-without-clocks.md). How long outcomes are kept, without trusting a clock.
 - [What has changed since a version](transactions/changed-since.md). Queries of `__version__` and `__deleted__` let a device synchronise without a counter that conflicts.
 - [Crates for routing and transactions](transactions/crates-for-routing-and-transactions.md). Nodes, gateways and the simulator share that code.
+- [Declared indexes over all groups lie on the disk](transactions/declared-indexes-over-all-groups.md)
 - [Deletions are remembered by time, and a group can be erased](transactions/deletions-by-time-and-erasure.md)
 - [Every path that answers or checks a read](transactions/every-path-of-a-read.md). Which function proves each answer current, confirmed and free of locks.
 - [Expiry, and the lists of groups that are due](transactions/expiry-and-the-due-lists.md)
@@ -110,6 +112,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A group's rows, and indexes that hold the entity](transactions/rows-and-covering-indexes.md). A group's rows, and a listing in one scan.
 - [The busiest group of a transaction decides it, and takes no lock](transactions/the-busiest-group-decides.md). A shared calendar takes bookings that each also write a guest's group (bug 6051).
 - [The feed](transactions/the-feed.md). A feed of all changes is a question about the present state. It needs no log and no index, since each group already records its recent changes.
+- [A commit takes the next number](transactions/the-next-number.md). A delivery numbers its message without reading the mailbox, and why the mail example still cannot.
 - [The replies of one read show all of a transaction or none](transactions/the-replies-of-one-read.md)
 - [A transaction is compressed once, where it is made](transactions/transactions-are-compressed.md). What a write costs the WAN.
 - [A transaction lives at one node, and the log has the last word](transactions/transactions-at-home.md). Answers that are safe for clients which resend and retry.
@@ -229,6 +232,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Twice the reads](speed/twice-the-reads.md). A plain read takes a short way through the port, and its node keeps its answer while the group's digest stays the same.
 - [Warm memory](speed/warm-memory.md). Caches that follow the machine, what that put at risk, and two changes to the allocator whose gain we could not show.
 - [What a gateway costs](speed/what-a-gateway-costs.md). From 170 µs a call to 36, against a target of 30.
+- [What a write copies, and where version 14 lost its CPU](speed/what-a-write-copies.md)
 - [Two packets for each answer, a thread for each cold read, and what is left](speed/what-is-left-of-the-cpu.md). Fewer packets, cheaper cold reads, and why there is no vote log.
 - [What the comparison measured](speed/what-the-comparison-measured.md). Its most reads were of users that do not exist.
 - [What the new features cost those who do not use them](speed/what-the-features-cost-mail.md). `mail` before and after each of them.

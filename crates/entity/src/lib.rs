@@ -88,8 +88,8 @@ pub use given_up::GivenUp;
 pub use googleapis_tonic_google_datastore_v1::google::datastore::v1 as pb;
 pub use head::{is_unfinished, replicated_part, without_indexes};
 pub use index::{
-    Catalog, Index, IndexMessage, IndexRequest, IndexedProperty, ProjectIndex, ProjectIndexes, carry_indexes,
-    drop_indexes, make_room, upkeep, wrong_indexes,
+    ALL_PROJECTS, Catalog, GlobalKey, Index, IndexMessage, IndexRequest, IndexedProperty, ProjectIndex,
+    ProjectIndexes, carry_indexes, drop_indexes, global_rows, make_room, upkeep, wrong_indexes,
 };
 pub use key::{Scope, describe, group_of, tenant_of};
 pub use layout::GROUP_KIND;
@@ -108,7 +108,7 @@ pub use read::{
     Bustle, Period, Read, Reply, Unanswered, compare_evaluations, evaluate_once, read, read_metered,
     shared_of,
 };
-pub use read_set::ReadSet;
+pub use read_set::{ReadSet, without_versions};
 pub use restored::{founding_head, is_of_queue, version_of};
 pub use rows::{Changes, MemoryRows, RowChange, Rows, Visit, memory_of_change, scan_changed, within};
 pub use stored::{keys_of, root_of};

@@ -54,6 +54,8 @@ pub enum Feature {
     BackupKeyChanges,
     /// The map has policies for expiry, and groups have their indexes.
     Expiry,
+    /// Groups and stores have the declared indexes for queries without an ancestor.
+    GlobalIndexes,
 }
 
 impl Feature {
