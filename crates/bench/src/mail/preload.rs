@@ -24,6 +24,9 @@ const MUTATIONS_A_CALL: usize = 500;
 const BYTES_A_CALL: usize = 512 << 10;
 /// Queueing that keeps the nodes busy, but does not make them look dead to each other.
 const QUEUEING: Duration = Duration::from_millis(150);
+/// A call that does not queue may take so many times as long as the quickest. That one may have gone to a group which had its leader
+/// already, in one trip over the WAN. A new group takes several, and a call waits for the slowest of its groups.
+const SPREAD: u32 = 4;
 
 /// How many calls are in flight. It settles where half of them queue for longer than `QUEUEING`, so
 /// a cluster of any size is filled about as fast as it can take it.
@@ -36,7 +39,7 @@ struct Window {
 impl Window {
     fn adapt(&mut self, took: Duration) {
         self.quickest = self.quickest.min(took);
-        let step = if took < self.quickest + QUEUEING { 0.3 } else { -0.3 };
+        let step = if took < SPREAD * self.quickest + QUEUEING { 0.3 } else { -0.3 };
         self.calls = (self.calls + step).clamp(1.0, self.most);
     }
 }
@@ -127,4 +130,20 @@ fn next_batch(entities: &mut Peekable<impl Iterator<Item = (u32, pb::Entity)>>) 
         batch.push(mutation);
     }
     batch
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 6830.
+    #[test]
+    fn the_window_opens_for_new_groups_over_a_wan_and_closes_when_calls_queue() {
+        let mut window = Window { calls: 1.0, most: 32.0, quickest: Duration::MAX };
+        let mut after = |ms| {
+            (0..200).for_each(|_| window.adapt(Duration::from_millis(ms)));
+            window.calls
+        };
+        assert_eq!([70, 280, 1000, 280].map(&mut after), [32.0, 32.0, 1.0, 32.0]);
+    }
 }
