@@ -103,6 +103,7 @@ impl Background {
             spared: Mutex::default(),
             room_for_log: u64::MAX,
             disk_bytes: u64::MAX,
+            free_bytes: 0,
             hurried: Instant::now(),
             turn: padding::Turn::begin(parts.log.segments.end()),
             settings: Vec::new(),
@@ -197,6 +198,7 @@ struct Maintenance {
     /// As last measured.
     room_for_log: u64,
     disk_bytes: u64,
+    free_bytes: u64,
     turn: padding::Turn,
     /// When a checkpoint was last asked for because room is short.
     hurried: Instant,
@@ -303,7 +305,7 @@ impl Maintenance {
         let position = parts.log.synced();
         let is_written = std::mem::replace(&mut self.last_position, position) != position;
         let most_slack = if is_written && !parts.sweep.is_late.load(SeqCst) { 1.0 } else { 0.0 };
-        let backlog = Backlog::of(self.space.sizes.live, self.cache_bytes, self.disk_bytes);
+        let backlog = Backlog::of(self.space.sizes.live, self.cache_bytes, self.disk_bytes, self.free_bytes);
         let slack = backlog.slack(&parts.engine, &self.space.sizes, self.cache_bytes);
         parts.engine.pacer.set_slack(Job::Compaction, slack.min(most_slack));
         parts.most_unmerged.store(backlog.most, SeqCst);

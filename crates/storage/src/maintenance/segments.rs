@@ -100,6 +100,7 @@ impl Maintenance {
         let files = rustix::process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 8;
         let room = space::room_for_log(parts.log.segments.bytes(), used, free);
         self.room_for_log = room.min(files.saturating_mul(MAX_SEGMENT_BYTES));
+        self.free_bytes = free;
         // Some file systems do not say.
         self.disk_bytes = Some(disk.f_blocks * disk.f_frsize).filter(|&bytes| bytes > 0).unwrap_or(u64::MAX);
         // RocksDB would never delete the unfinished blob file of a compaction that gives up (bug 5841).
