@@ -7,8 +7,9 @@ use std::time::Instant;
 use axum::Json;
 use axum::extract::{Query, State};
 use http::StatusCode;
-use quorate_entity::{ALL_PROJECTS, Catalog, ProjectIndex, Scope};
+use quorate_entity::{ALL_PROJECTS, Catalog, Index, ProjectIndex, Scope};
 use quorate_node::{Error, Node};
+use quorate_protocol::version::Feature;
 use serde::{Deserialize, Serialize};
 
 use super::asking::{QUICK_TIMEOUT, Refusal, bad_request};
@@ -74,12 +75,19 @@ pub async fn change(
         IndexChange::Drop(names) => (String::new(), names),
     };
     let added = Catalog::from_yaml(&yaml).map_err(bad_request)?;
-    let without_ancestor = Catalog::without_ancestor(&yaml).map_err(bad_request)?;
+    let mut without_ancestor = Catalog::without_ancestor(&yaml).map_err(bad_request)?;
+    // Until the upgrade, a project's groups would get no index at all for such a declaration.
+    without_ancestor.retain(|_| node.map().allows(Feature::GlobalIndexes));
     owner.project.iter().try_for_each(|project| Scope::new(project, "").map(drop)).map_err(bad_request)?;
     let edit = |catalog: &mut Catalog, own: &mut BTreeSet<ProjectIndex>| {
         let indexes = added.indexes.iter().cloned();
         if owner.project.is_some() {
-            own.extend(indexes.map(|index| ProjectIndex { index, has_ancestor: true }));
+            let is_global = |index: &Index| {
+                without_ancestor.contains(&ProjectIndex { index: index.clone(), has_ancestor: false })
+            };
+            own.extend(
+                indexes.filter(|it| !is_global(it)).map(|index| ProjectIndex { index, has_ancestor: true }),
+            );
         } else {
             catalog.indexes.extend(indexes);
             catalog.indexes.retain(|index| !dropped.contains(&index.to_string()));
