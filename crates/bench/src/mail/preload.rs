@@ -26,7 +26,7 @@ const BYTES_A_CALL: usize = 512 << 10;
 const QUEUEING: Duration = Duration::from_millis(150);
 /// A call that does not queue may take so many times as long as the quickest. That one may have gone to a group which had its leader
 /// already, in one trip over the WAN. A new group takes several, and a call waits for the slowest of its groups.
-const SPREAD: u32 = 4;
+const SPREAD: u32 = 3;
 
 /// How many calls are in flight. It settles where half of them queue for longer than `QUEUEING`, so
 /// a cluster of any size is filled about as fast as it can take it.
