@@ -40,7 +40,9 @@ pub fn is_packed_at(version: u32) -> bool {
 
 /// From now on large values stay in the tables, and the last level is compressed with zstd, in large blocks (`cpp/blocks.h`).
 pub fn packing() -> Settings {
-    let settings = [("enable_blob_files", "false"), ("bottommost_compression", "kZSTD")];
+    // Level 3 packs mail 7% tighter, for a quarter more of compaction's CPU (`journal/storage/the-level-of-zstd.md`).
+    let level = ("bottommost_compression_opts", "{level=1;enabled=true}");
+    let settings = [("enable_blob_files", "false"), ("bottommost_compression", "kZSTD"), level];
     settings.map(|(name, value)| (Family::Rows, name, value.into())).into()
 }
 
