@@ -146,6 +146,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [The storage engine, and what its settings are worth](storage/storage-engine.md). Why RocksDB, and how little its settings are worth.
 - [The backup's secrets](storage/the-backups-secrets.md). Each node has the key and the credentials in files of its own. The map has only the URL and the key's fingerprint.
 - [The cache gives way](storage/the-cache-gives-way.md). Half of an overloaded node's memory was the allocator's, so the node now watches what it really takes.
+- [The level of zstd](storage/the-level-of-zstd.md). The last level is packed with zstd's level 1, and not 3.
 - [The log is kept by age](storage/the-log-by-age.md). It has all of `history_s` while the disk has room, and an idle node fills its segments with zeros so that they can expire.
 - [The log waits for its peers](storage/the-log-waits-for-its-peers.md). The log is kept for as long as a peer is away or behind, and the disk has room.
 - [The log waits for the backup](storage/the-log-waits-for-the-backup.md). A backup that lags counts as a peer that is away. Each node reads the tally by itself, and holds its log from a position.

@@ -5,7 +5,7 @@
 **How it showed.** In [three alternating runs](../speed/overload-at-a621a51b.md), `mail` did at most 2,961 to 3,172 writes a second, where `b299f29f` did 3,721 to 3,993. An operation took 215 to 220 µs, where it had taken 194 to 204.
 
 **What [a search for the cause](../speed/beyond-saturation.md) found.** With a steeper rise of the load, the two versions did the same, and turning off the beats, the credit or the long waits changed nothing. Version 14 did recover more slowly, because of its retries. That is fixed.
-The counting for `quorate top` was [measured by itself](../speed/finding-the-cause-of-slow-calls.md) at 3.5% of the CPU. But [measured by thread](../speed/what-a-write-copies.md), compaction has 11 to 15 of the 17 to 19 µs that an operation had lost. Gateways have 2 to 3, and the workers none.
+The counting for `quorate top` was [measured by itself](../speed/finding-the-cause-of-slow-calls.md) at 3.5% of the CPU. But [measured by thread](../speed/what-a-write-copies.md), compaction has 11 to 15 of the 17 to 19 µs that an operation had lost. Gateways have 2 to 3, and the workers none. [A quicker level of zstd](../storage/the-level-of-zstd.md) has since taken about a fifth off compaction.
 
 **What is left.** Far beyond saturation, both versions do only a half to four fifths of the saturated writes, and calls wait for seconds until an overload has lasted for about ten.
 

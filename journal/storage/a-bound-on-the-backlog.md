@@ -48,3 +48,5 @@ It is a cheaper trial than the design's family for large rows, which was not bui
 ## What did not help
 
 The benchmark's text takes 0.568 bytes for each byte sent even with everything in the last level, at `--seed 1`. zstd's levels 1, 3, 5 and 7 gave 27.48, 27.45, 27.42 and 27.40 MiB for the same rows. Half of each body is random, and so are the rows' checksums, so no setting reaches 0.56.
+
+Since this entry, checkpoints wait only [where room is scarce](../bugs/bug-6831-checkpoints-wait-on-an-empty-disk.md).
