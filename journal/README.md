@@ -284,6 +284,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Suspicions about the store](testing/suspicions-about-the-store.md). The verdict on each suspicion about bad blocks and the store, and attempts to break six fixes.
 - [Suspicions about waiting and memory](testing/suspicions-about-waiting-and-memory.md). What became of the suspicions that reviews of the protocol and the workers left.
 - [Tests that were loosened, and tests that fail on a busy machine](testing/tests-that-were-loosened.md). What became of each test that was loosened after a failure, and why some fail on a busy machine.
+- [The backlog and a full disk](testing/the-backlog-and-a-full-disk.md). An independent test of [the bound on the backlog](../storage/a-bound-on-the-backlog.md), the fix of bug 5880 and the conversion's small steps. It found no lost data.
 - [Testing the census, and the third fixes of version 13](testing/the-census-and-the-third-fixes.md). What independent tests found, what they did not reach, and the runs that failed.
 - [The console's test of catching up](testing/the-consoles-test-of-catching-up.md). A darkness of under three seconds leaves nothing to catch up on, so the test now kills the dark region's node.
 - [The excuses of version 12](testing/the-excuses-of-version-12.md). A review of `729cc945` listed 19 places where the check or the simulator excused a fault, or a test was loosened, unsteady or never run. One is gone, seven are narrower, and eleven are still there.
