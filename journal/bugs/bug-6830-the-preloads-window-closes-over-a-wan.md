@@ -10,3 +10,4 @@ Each thread narrowed its window whenever a call took 150 ms longer than its quic
 **What is left.** A gateway's [window for wide commits](bug-5860-expensive-work-can-fill-the-cores.md) can limit a preload too. Slow calls on those servers had spent about 150 ms in their gateways, and we did not tell the two limits apart there.
 
 **The test** is `the_window_opens_for_new_groups_over_a_wan_and_closes_when_calls_queue`.
+With and without the fix, side by side on cores that others had filled, the demo's preload took 121 and 135 s. The gain with cores to spare was not measured.
