@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use quorate_protocol::{GroupId, Salvage, Shard};
 use serde::{Deserialize, Serialize};
 
-use crate::ClusterMap;
+use crate::{ClusterMap, Expiry, SYSTEM_GROUP};
 
 const SECTION: &str = "breaks";
 /// An older choice counts for its group's whole shard, so that the map stays small.
@@ -60,7 +60,15 @@ impl ClusterMap {
     }
 
     /// Notes that these salvages had ended by `now`, unless they have been noted.
+    ///
+    /// A salvage of the map's own shard pauses expiry, since it may have brought back a policy that was removed or paused.
     pub fn note_salvages(&mut self, salvages: &[(Shard, Salvage)], now: u64) -> Result<(), String> {
+        let (own, policies) = (SYSTEM_GROUP.shard(self.places.len() as u16), self.expiry().policies);
+        let is_new =
+            |&(shard, salvage): &_| shard == own && self.breaks().is_some_and(|it| it.lack(shard, salvage));
+        if !policies.0.is_empty() && salvages.iter().any(is_new) {
+            self.set_expiry(&Expiry { policies: policies.paused(), anchor: None });
+        }
         self.change_breaks(|breaks| {
             for &(shard, salvage) in salvages {
                 if breaks.lack(shard, salvage) {

@@ -44,6 +44,8 @@ pub struct Policy {
     pub within: Duration,
     /// Nothing is deleted before this time, in microseconds since 1970. A policy without one is paused.
     pub from: Option<u64>,
+    /// When its first wait ends. A pause and its end do not shorten that.
+    pub earliest: u64,
 }
 
 /// The policies, by project and then by kind. Each holds in all databases and namespaces of its project.

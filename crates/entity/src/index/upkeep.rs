@@ -86,6 +86,12 @@ fn enlist<R: Rows>(
     wanted: Option<&Index>,
 ) -> Result<(), R::Error> {
     let root = if catalog.of_projects.is_empty() { None } else { root_of(rows)? };
+    if root.is_none() && !catalog.of_projects.is_empty() {
+        // Nothing tells an empty group's project. While it keeps any index of a kind, `enlist_kind` would give it no other.
+        let kept = indexes.iter_mut().filter(|held| !matches!(held.state, State::Clearing { .. }));
+        kept.for_each(|held| held.state = State::DROPPED);
+        return Ok(());
+    }
     let catalog = catalog.of_project(&root.and_then(|root| root.partition_id).unwrap_or_default().project_id);
     for held in indexes.iter_mut() {
         let declared = catalog.contains(&held.index);

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use quorate_entity::due::{Finding, Look, Policies, Policy};
 use quorate_entity::pb::value::ValueType;
-use quorate_entity::{Commit, Mutation, ReadSet, pb, timestamp, wrong_indexes};
+use quorate_entity::{Catalog, Commit, Mutation, ReadSet, pb, timestamp, wrong_indexes};
 use quorate_protocol::GroupId;
 
-use crate::build::{array, embedded, int, query, upsert, value};
+use crate::build::{array, delete, embedded, int, query, upsert, value};
 use crate::replica::{Replica, SECOND, START, id};
 
 const HOUR: u64 = 3600 * SECOND;
@@ -20,7 +20,7 @@ fn policies(from: Option<u64>) -> Policies {
     let mut replica = Replica::default();
     replica.write([upsert("K/1", &[])]);
     let project = replica.entity("K/1").unwrap().key.unwrap().partition_id.unwrap().project_id;
-    let policy = Policy { property: "expires".into(), within: Duration::from_secs(3600), from };
+    let policy = Policy { property: "expires".into(), within: Duration::from_secs(3600), from, earliest: 0 };
     Policies([(project, [("Message".into(), policy)].into())].into())
 }
 
@@ -91,4 +91,19 @@ fn a_look_costs_what_has_expired_and_a_later_region_leaves_the_work_to_the_first
     let commits = look(START + 600 * HOUR).expired(&replica, &active).unwrap().commits;
     assert_eq!(Vec::from_iter(commits.iter().map(Vec::len)), [500, 100]);
     assert_eq!((replica.cost.get().gets, replica.cost.get().scanned), (601, 601));
+}
+
+/// Bug 6871.
+#[test]
+fn a_group_that_was_empty_when_the_policy_was_set_gets_its_index() {
+    let (active, mut replica) = (policies(Some(0)), Replica::default());
+    replica.catalog = Catalog::from_yaml("indexes: [{kind: Message, properties: [{name: date}]}]").unwrap();
+    let message = || upsert("User/ada/Message/1", &[("expires", time(START))]);
+    replica.write([message()]);
+    replica.write([delete("User/ada/Message/1")]);
+    active.add_indexes(&mut replica.catalog);
+    while replica.upkeep(None) {}
+    replica.write([message()]);
+    assert_eq!(look(START + 2 * HOUR).for_expiry(&replica, &active), Ok(Finding::Work));
+    assert_eq!(wrong_indexes(&replica), Ok(Vec::new()));
 }

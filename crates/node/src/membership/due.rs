@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
 use prometheus::{IntCounterVec, register_int_counter_vec};
-use quorate_cluster::{Clocks, ClusterMap, Expiry};
+use quorate_cluster::{Clocks, ClusterMap, Expiry, SYSTEM_GROUP};
 use quorate_entity::due::{List, Look, Policies};
 use quorate_entity::{Commit, Outcome, ReadSet};
 use quorate_protocol::version::Feature;
@@ -166,15 +166,23 @@ impl Membership {
         Ok(Round { shards, lists, policies: expiry.policies })
     }
 
+    /// A salvage of the map's shard pauses the policies once the map has noted it. Until then, there are none.
+    async fn current_expiry(&self, deadline: Instant) -> Result<Expiry, Error> {
+        let (map, shard) = (self.current_map(deadline).await?, self.shard_of(SYSTEM_GROUP));
+        let salvage = self.last_salvage(shard, deadline).await?;
+        let is_unnoted = salvage.is_some_and(|salvage| map.breaks().is_none_or(|it| it.lack(shard, salvage)));
+        Ok(if is_unnoted { Expiry::default() } else { map.expiry() })
+    }
+
     /// The current policies, and until when they may be acted on.
     async fn mandate(&self, mandate: &Mandate) -> Result<(Arc<Expiry>, Instant), Error> {
         let mut known = mandate.lock().await;
         if known.as_ref().is_none_or(|(began, _)| began.elapsed() > MANDATE_RENEWED_AFTER) {
             let began = Instant::now();
             // A failure counts as no policy, so that the round's other groups do not each wait for another.
-            let read = self.current_map(began + TIMEOUT).await;
+            let read = self.current_expiry(began + TIMEOUT).await;
             let began = if read.is_ok() { began } else { Instant::now() };
-            *known = Some((began, Arc::new(read.as_ref().map(ClusterMap::expiry).unwrap_or_default())));
+            *known = Some((began, Arc::new(read.as_ref().ok().cloned().unwrap_or_default())));
             read?;
         }
         let (began, expiry) = known.clone().expect("it has been read");

@@ -59,18 +59,22 @@ impl ExpiryChange {
         match self {
             ExpiryChange::Set { kind, property, within, now, .. } => {
                 // The same policy again neither begins its wait anew, nor ends a pause.
-                let same = own.get(kind).filter(|it| it.property == *property).map(|it| it.from);
-                let from = match same {
-                    _ if *now => Some(same.flatten().map_or(time, |from| from.min(time))),
-                    same => same.unwrap_or(Some(time + GRACE.as_micros() as u64)),
+                let same = own.get(kind).filter(|it| it.property == *property);
+                let later = time + GRACE.as_micros() as u64;
+                let (from, earliest) = match same {
+                    _ if *now => (Some(same.and_then(|it| it.from).map_or(time, |from| from.min(time))), 0),
+                    Some(same) => (same.from, same.earliest),
+                    None => (Some(later), later),
                 };
-                let policy = Policy { property: property.clone(), within: *within, from };
+                let policy = Policy { property: property.clone(), within: *within, from, earliest };
                 policy.check(kind).map_err(|why| why.to_string())?;
                 own.insert(kind.clone(), policy);
             }
             ExpiryChange::Remove { kind, .. } => drop(own.remove(kind)),
             ExpiryChange::Pause { .. } => own.values_mut().for_each(|it| it.from = None),
-            ExpiryChange::Resume { .. } => own.values_mut().for_each(|it| it.from = it.from.or(Some(time))),
+            ExpiryChange::Resume { .. } => {
+                own.values_mut().for_each(|it| it.from = it.from.or(Some(time.max(it.earliest))))
+            }
         }
         expiry.policies.0.retain(|_, own| !own.is_empty());
         Ok(())

@@ -101,6 +101,9 @@ fn describe(damage: &Damage) -> Result<()> {
     }
     if damage.lost.iter().any(|lost| lost.holds_the_map) {
         say!("The cluster's map is in a lost shard. It will be restored from the nodes' own copies.")?;
+        say!(
+            "Any policies for expiry will be paused. Check `quorate ttl list` afterwards, and resume them."
+        )?;
     }
     if !damage.waiting.is_empty() {
         let silent: Vec<&str> = damage.silent.iter().map(String::as_str).collect();

@@ -23,6 +23,8 @@ const SAMPLE_PAGES: usize = 32;
 const SAMPLE_OF_A_LARGE_GROUP: i32 = 100;
 /// Fewer entities than this are too few to tell a mistake by.
 const TELLING_SAMPLE: u64 = 20;
+/// A time of creation can lie so many microseconds ahead: the kind is written during the sample, and clients' clocks differ.
+const NEAR_FUTURE: u64 = 600_000_000;
 /// The operator is told if expiry's time is further behind the date.
 const USUAL_LAG: Duration = Duration::from_secs(120);
 
@@ -94,6 +96,8 @@ struct Sample {
     entities: u64,
     past: u64,
     future: u64,
+    /// Some time lies beyond the [`NEAR_FUTURE`].
+    looks_ahead: bool,
     roots: u64,
 }
 
@@ -110,7 +114,7 @@ pub fn run(args: &Args) -> Result<()> {
         Action::Set { ref name, within, now, force } => {
             let (kind, property) =
                 name.rsplit_once('.').context("name a kind and its property, such as Message.expires")?;
-            Policy { property: property.into(), within, from: None }.check(kind)?;
+            Policy { property: property.into(), within, from: None, earliest: 0 }.check(kind)?;
             match own.get(kind).map(|it| &it.property) {
                 Some(same) if same == property => {}
                 Some(other) if !force => anyhow::bail!(
@@ -206,18 +210,19 @@ impl Sample {
     fn add(&mut self, entity: &pb::Entity, property: &str, date: u64) {
         self.entities += 1;
         self.roots += u64::from(entity.key.as_ref().is_some_and(|key| key.path.len() == 1));
+        self.looks_ahead |= has_passed(entity, property, date + NEAR_FUTURE) == Some(false);
         if let Some(has_passed) = has_passed(entity, property, date) {
             *if has_passed { &mut self.past } else { &mut self.future } += 1;
         }
     }
 
     fn judge(&self, kind: &str, property: &str, force: bool) -> Result<()> {
-        let Sample { entities, past, future, roots } = *self;
+        let Sample { entities, past, future, looks_ahead, roots } = *self;
         let found = format!(
             "Of {entities} entities of {kind} in a sample, {past} have expired by {property}, and {future} will later."
         );
         ensure!(
-            force || future > 0 || past < TELLING_SAMPLE || 2 * past < entities,
+            force || looks_ahead || past < TELLING_SAMPLE || 2 * past < entities,
             "{found} That looks like the time of a creation or a change, and the policy would empty the kind. Nothing was changed. If you \
              mean it, add --force"
         );
@@ -237,7 +242,7 @@ fn show(args: &Args, ExpiryStatus { policies, date, time }: ExpiryStatus) -> Res
     for (project, own) in
         policies.0.into_iter().filter(|it| args.project.as_ref().is_none_or(|own| *own == it.0))
     {
-        for (kind, Policy { property, within, from }) in own {
+        for (kind, Policy { property, within, from, .. }) in own {
             let starts_in_s = from.map_or(0, |from| from.saturating_sub(time) / 1_000_000);
             let state = from.map_or("paused", |_| if starts_in_s > 0 { "waiting" } else { "active" });
             let (project, within_s) = (project.clone(), within.as_secs());

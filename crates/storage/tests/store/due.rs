@@ -13,7 +13,8 @@ const SECOND: u64 = 1_000_000;
 const DAY: u64 = 86_400;
 
 fn policies() -> Policies {
-    let policy = Policy { property: "expires".into(), within: Duration::from_secs(10), from: Some(0) };
+    let policy =
+        Policy { property: "expires".into(), within: Duration::from_secs(10), from: Some(0), earliest: 0 };
     Policies([("p".into(), [("Message".into(), policy)].into())].into())
 }
 

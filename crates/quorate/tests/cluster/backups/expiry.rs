@@ -2,15 +2,16 @@
 
 use std::time::{Duration, SystemTime};
 
-use quorate_lab::Fault;
 use quorate_lab::Region::{EuEast, EuWest, UsCentral, UsEast, UsWest};
+use quorate_lab::{Demo, DemoOptions, Fault};
 use serde_json::json;
 
 use super::{Desk, now};
 use crate::leases::FakeClock;
+use crate::machines::copy_folder;
 use crate::open::three_regions;
 use crate::recovery::to_nodes;
-use crate::rig::{Rig, eventually};
+use crate::rig::{BINARY, Rig, eventually};
 
 const SET: &str = "quorate ttl set --project mail Message.expires --within 10s";
 const DAY: i64 = 86_400;
@@ -53,6 +54,9 @@ async fn a_policy_deletes_only_what_is_due_in_its_project_and_a_mistake_deletes_
         desk.deliver(flags, 30, "due", -DAY);
     }
     desk.refuses(&format!("{SET} --now"), "would empty the kind");
+    // Bug 6872: one client's clock is a little fast.
+    desk.deliver("--project news", 1, "created", 120);
+    desk.refuses("quorate ttl set --project news Message.expires", "would empty the kind");
     for (arguments, words) in [
         ("set Message", "name a kind and its property"),
         ("set Message.", "property"),
@@ -69,6 +73,9 @@ async fn a_policy_deletes_only_what_is_due_in_its_project_and_a_mistake_deletes_
     desk.deliver("--project mail", 30, "later", DAY);
     let waiting = desk.run("quorate ttl set --project news Message.expires --within 10s --force 2>&1");
     assert!(waiting.contains("30 have expired") && waiting.contains("takes effect in"), "{waiting}");
+    // Bug 6873.
+    let resumed = desk.run("quorate ttl pause --project news && quorate ttl resume --project news");
+    assert!(resumed.contains("takes effect in"), "{resumed}");
     assert!(desk.run(&format!("{SET} --now")).contains("active"));
     desk.refuses("quorate ttl set --project mail Message.created", "expires by its property expires");
     desk.deliver("--project mail", 30, "soon", 2);
@@ -106,6 +113,36 @@ async fn what_is_restored_does_not_expire_until_an_operator_says_so() {
     desk.run("rm -r quorate-data");
     let _server = desk.serve(&format!("--restore-from {url} --time {before}"));
     assert!(desk.run("quorate ttl list").contains("paused"));
+    desk.deliver("--project shop", 3, "due", -DAY);
+    desk.run("quorate ttl set --project shop Message.expires --within 10s --now");
+    eventually("the other project's have expired", async || desk.has("shop", ["due"]) == Some([0])).await;
+    assert_eq!(desk.has("mail", ["due"]), Some([3]));
+    desk.run("quorate ttl resume --project mail");
+    eventually("they have expired", async || desk.has("mail", ["due"]) == Some([0])).await;
+}
+
+/// Bug 6870. The original's policy may have been removed since the copy was made.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cluster_of_copies_expires_nothing_until_an_operator_says_so() {
+    let mut desk = Desk::new();
+    let [original, copy] = ["original", "copy"].map(|name| desk.path().join(name));
+    let start = async |dir, salvage| {
+        let options =
+            DemoOptions { binary: Some(BINARY.into()), shards: Some(4), salvage, ..DemoOptions::new(dir) };
+        Demo::start(options).await.unwrap()
+    };
+    desk.variables.push(("FLAGS", "--dir original".into()));
+    let demo = start(original.clone(), false).await;
+    desk.run(&format!("{SET} --now"));
+    drop(demo);
+    copy_folder(&original, &copy);
+    std::fs::remove_dir_all(&original).unwrap();
+
+    *desk.variables.last_mut().unwrap() = ("FLAGS", "--dir copy".into());
+    let _demo = start(copy, true).await;
+    desk.deliver("--project mail", 3, "due", -DAY);
+    let is_paused = async || desk.try_run("quorate ttl list").is_ok_and(|it| it.contains("paused"));
+    eventually("the policy is paused", is_paused).await;
     desk.deliver("--project shop", 3, "due", -DAY);
     desk.run("quorate ttl set --project shop Message.expires --within 10s --now");
     eventually("the other project's have expired", async || desk.has("shop", ["due"]) == Some([0])).await;
