@@ -267,6 +267,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Disks and the upgrade](testing/disks-and-the-upgrade.md)
 - [Do the tests of real processes bite?](testing/do-the-process-tests-bite.md). Planted bugs against the tests of real processes.
 - [Earlier faults, tried again](testing/earlier-faults-tried-again.md). The scripts of earlier faults were run against `b98dc09d`. No fault has returned. The known issues 46 and 261 are still there.
+- [An independent test of expiry, declared indexes and the feed](testing/expiry-indexes-and-the-feed.md)
 - [Faults that the check lacked: how we missed thirty](testing/faults-that-the-check-lacked.md). How our checks missed thirty faults of disks, identity, clocks and tokens.
 - [Fences, closes and the busiest group, tested](testing/fences-closes-and-the-busiest-group.md). An independent test of the ceilings, the closes of one group and the Finish, with a record of what clients got under faults.
 - [Fixtures of version 12](testing/fixtures-of-version-12.md). Version 12 had fixtures only for backups. It now has a killed cluster, a log, a commit list and an export too, which `tests/fixtures/12/make` writes.

@@ -818,3 +818,8 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 6602: version 14 does less with full cores](bug-6602-version-14-does-less-with-full-cores.md)
 - [Bug 6610: waiting commits take the memory of reads](bug-6610-waiting-commits-take-the-memory-of-reads.md)
 - [Bug 6640: a path that has become longer passes for a queue for ever](bug-6640-a-longer-path-passes-for-a-queue.md)
+- [Bug 6870: a salvage brings back a removed policy for expiry](bug-6870-a-salvage-brings-back-a-removed-policy.md)
+- [Bug 6871: nothing expires in a group that was empty when the policy was set](bug-6871-an-empty-group-misses-its-projects-indexes.md)
+- [Bug 6872: one time just ahead disarms the sample of `ttl set`](bug-6872-one-fast-clock-disarms-the-sample.md)
+- [Bug 6873: a pause and its end skip a new policy's wait](bug-6873-a-pause-skips-a-policys-wait.md)
+- [Bug 6874: half of a managed export is imported as if it were whole](bug-6874-an-export-names-a-file-twice.md)

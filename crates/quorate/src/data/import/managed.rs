@@ -1,5 +1,6 @@
 //! The files of Datastore's managed export, as its metadata list them.
 
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -60,6 +61,11 @@ impl Export {
             _ => return Ok(None),
         }
         .with_context(|| format!("cannot read {}", path.display()))?;
+        // A part's metadata have no checksum, and a file that is read twice would make up the count for one that is left out.
+        let mut seen = BTreeSet::new();
+        if let Some(file) = export.files.iter().find(|file| !seen.insert(*file)) {
+            bail!("the export's metadata are damaged: they name {} twice. Copy it again", file.display());
+        }
         Ok(Some(export))
     }
 

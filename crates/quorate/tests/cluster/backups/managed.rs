@@ -52,6 +52,10 @@ fn a_managed_export_is_imported_whole_or_not_at_all() {
         write("all/kinds/output-2", &last[..length]);
         desk.refuses("quorate import export", words);
     }
+    // Bug 6874.
+    write("all/kinds/all.export_metadata", &field(2, &[&names[0], &names[1], &names[0]]));
+    desk.refuses("quorate import export", "output-0 twice");
+    write("all/kinds/all.export_metadata", &field(2, &[&names.concat()]));
     assert_eq!(desk.run("quorate export"), "");
 
     write("all/kinds/output-2", &last);
