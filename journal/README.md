@@ -278,6 +278,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Making the simulator bite](testing/making-the-simulator-bite.md). Switching off each safety rule, to see if a seed fails.
 - [Measuring without flattering the store](testing/measuring-what-flatters-a-store.md). Full mailboxes beyond memory, two commits under one generator, and a first attempt at a cheap generator.
 - [Memory at ten times the load](testing/memory-at-ten-times-the-load.md). The cases that had exhausted a node's memory stay bounded at ten times their size.
+- [An independent test of the next number and of chains](testing/numbers-and-chains.md). What it tried against [the next number](../transactions/the-next-number.md), [a region's turn](../transactions/a-turn-goes-to-a-whole-region.md), the query in five rounds and bug 5955.
 - [What Quorate promised at `ebd6ebc`](testing/promises-and-verdicts.md). Each promise of that commit, with an independent verdict.
 - [Runs of the check up to `ebd6ebc`](testing/runs-of-the-check.md). Seeds, faults and failures, on one machine and on real ones.
 - [Suspicions about the store](testing/suspicions-about-the-store.md). The verdict on each suspicion about bad blocks and the store, and attempts to break six fixes.

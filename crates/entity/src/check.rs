@@ -92,7 +92,7 @@ impl Check {
                 head.recent.since(rows, since, budget)?.iter().all(|(_, row)| is_unread(row))
             }
             Basis::Provisional(ref reads) => {
-                ReadSet::check(reads, Format::NEWEST, rows, head, &mut Window::default(), budget)?;
+                ReadSet::check(reads, &[], Format::NEWEST, rows, head, &mut Window::default(), budget)?;
                 true
             }
         })

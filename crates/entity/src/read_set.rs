@@ -23,7 +23,7 @@ use crate::meter::cost;
 use crate::query::{Detail, Order, Probe, Query, Search, Searcher};
 use crate::short_bytes::ShortBytes;
 use crate::stored::Stored;
-use crate::write::{Budget, Changed, Format, Interrupt, Refusal, Subject, Window, Work};
+use crate::write::{Budget, Change, Changed, Format, Interrupt, Refusal, Subject, Window, Work};
 use crate::{Changes, Corrupt, Invalid, Outcome, Rows, codec, layout};
 
 /// The largest read set. It crosses the WAN with the commit, and every replica may have to check it.
@@ -245,9 +245,10 @@ impl ReadSet {
         })
     }
 
-    /// Refuses the transaction whose read set is `encoded`, unless all that it read is as it was.
+    /// Refuses the transaction whose read set is `encoded`, unless all that it read is as it was. It makes these `changes`.
     pub(crate) fn check<R: Rows>(
         encoded: &[u8],
+        changes: &[Change],
         format: Format,
         rows: &R,
         head: &Head,
@@ -261,7 +262,7 @@ impl ReadSet {
             return Ok(());
         }
         let read_set: ReadSet = postcard::from_bytes(encoded).map_err(garbled)?;
-        read_set.check_entities(format, rows, budget)?;
+        read_set.check_entities(changes, format, rows, budget)?;
         let slots = read_set.queries.iter().filter(|_| since.is_none()).map(|encoded| {
             postcard::from_bytes(encoded).map(|(_, _, slot): (Query, Results, Slot)| slot).map_err(garbled)
         });
@@ -309,20 +310,24 @@ impl ReadSet {
 
     fn check_entities<R: Rows>(
         &self,
+        changes: &[Change],
         format: Format,
         rows: &R,
         budget: &mut Budget,
     ) -> Result<(), Interrupt<R::Error>> {
-        let has_value = |stored: &[u8], mark| -> Result<bool, Corrupt> {
+        // A mutation that expects the zero that was shown would be skipped, while the others applied (bug 6890).
+        let expects_zero = |it: &Change| it.precondition.is_some_and(|it| it.version == 0);
+        let has_value = |row: &[u8], stored: &[u8], mark| -> Result<bool, Corrupt> {
             Ok(self.since.is_none()
                 && format >= Format::Six
-                && self.mark_of(&without_version(stored)?)? == mark)
+                && self.mark_of(&without_version(stored)?)? == mark
+                && !changes.iter().any(|it| expects_zero(it) && *it.row == *row))
         };
         for (row, &version) in &self.entities {
             let now = rows.get(row).map_err(Interrupt::Failed)?;
             budget.load_to_check(now.as_ref().map_or(0, |now| now.len()))?;
             match now.as_deref() {
-                Some(now) if self.mark_of(now)? != version && !has_value(now, version)? => {
+                Some(now) if self.mark_of(now)? != version && !has_value(row, now, version)? => {
                     return abort(Refusal::ReadChanged(Subject::of(Stored::parse(now)?.entity)));
                 }
                 None if version != MISSING => {
@@ -340,7 +345,7 @@ fn without_version(stored: &[u8]) -> Result<Bytes, Corrupt> {
 }
 
 /// Gives the entities among these changes zero for their versions and times. From format 6 on, a provisional read of such an entity
-/// holds if the entity has the same value, whatever its version is.
+/// holds if the entity has the same value, whatever its version is, unless a mutation of the entity expects that zero.
 pub fn without_versions(mut changes: Changes) -> Result<Changes, Corrupt> {
     for stored in changes.iter_mut().filter(|(row, _)| layout::is_entity(row)).flat_map(|it| it.1) {
         *stored = without_version(stored)?;

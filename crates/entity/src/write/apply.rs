@@ -233,6 +233,7 @@ impl<R: Rows> Group<'_, R> {
     fn work_out<'a>(&mut self, proposal: &'a Proposal, format: Format) -> Step<(Draft<'a>, Committed), R> {
         ReadSet::check(
             proposal.read_set,
+            &proposal.changes,
             format,
             &self.rows,
             &self.head,

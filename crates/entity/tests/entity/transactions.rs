@@ -187,3 +187,30 @@ fn from_format_6_a_provisional_read_without_a_version_is_checked_by_its_value() 
     use quorate_entity::Format::{Five, Six};
     assert_eq!([commits(Six, 1, 1), commits(Six, 1, 2), commits(Five, 1, 1)], [true, false, false]);
 }
+
+/// Bug 6890.
+#[test]
+fn a_version_that_was_shown_as_zero_skips_no_mutation() {
+    use pb::mutation::ConflictDetectionStrategy::{BaseVersion, UpdateTime};
+    let outcome = |path, condition| {
+        let (mut ahead, mut replica) = (Replica::default(), Replica::default());
+        let version = [&mut ahead, &mut replica].map(|it| it.write([upsert("U/1", &[])]).version)[1];
+        let rows = ahead.rows.0.iter().map(|(row, value)| (row.clone(), Some(value.clone()))).collect();
+        ahead.rows.write(quorate_entity::without_versions(rows).unwrap());
+        let conflict_detection_strategy = Some(Option::unwrap_or(condition, BaseVersion(version as i64)));
+        let guarded = pb::Mutation { conflict_detection_strategy, ..upsert(path, &[("n", int(1))]) };
+        let observed = ahead.read(&lookup(&["U/1"]).provisional()).observed;
+        let mutations = [guarded, upsert("U/1/Note/1", &[])];
+        let mutations = mutations.map(|it| quorate_entity::Mutation::new(scope(), it, || 77).unwrap());
+        let commit = quorate_entity::Commit::new(id(9), START, START, observed, mutations.into());
+        replica.apply(&[commit.in_format(quorate_entity::Format::Six).into_txn()]).remove(0)
+    };
+    for shown in [BaseVersion(0), UpdateTime(Default::default())] {
+        let refused = outcome("U/1", Some(shown));
+        assert!(matches!(refused, Outcome::Aborted { .. }), "{refused:?}");
+    }
+    // Neither of these conditions comes from that read.
+    for outcome in [outcome("U/1", None), outcome("U/1/Note/2", Some(BaseVersion(0)))] {
+        assert!(matches!(outcome, Outcome::Committed(it) if !it.results()[0].conflict_detected));
+    }
+}
