@@ -134,6 +134,11 @@ const Java = "Java"
 // OfCommit reports whether an answer in a write's record is the reply to a commit.
 func (a Answer) OfCommit() bool { return !a.Rollback && !a.Read }
 
+// DoubtsItsReads reports whether it is the reply to a Rollback that has ended its transaction, whose provisional reads did not hold.
+func (a Answer) DoubtsItsReads() bool {
+	return a.Provisional && a.Code == Aborted && strings.Contains(a.Message, "provisional reads")
+}
+
 // SaysCommitted reports whether it is the reply to a Rollback of a transaction that has committed.
 func (a Answer) SaysCommitted() bool {
 	return a.Rollback && a.Code == Unknown && strings.Contains(a.Message, "has committed")
@@ -190,7 +195,7 @@ func (op *Op) Version() int64 {
 func (op *Op) Denial() *Answer {
 	return op.earliest(func(a *Answer) bool {
 		if a.Rollback {
-			return a.Code == OK || a.Provisional && a.Code == Aborted
+			return a.Code == OK || a.DoubtsItsReads()
 		}
 		if a.Read {
 			return a.Code == Aborted

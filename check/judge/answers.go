@@ -61,7 +61,7 @@ func acceptable(op *history.Op, answer history.Answer, before []history.Answer) 
 		// After any other code, some official client runs the transaction again, or reports it as refused.
 		// The last two are what a client makes of a broken connection, and of its own time-out.
 		return answer.Code == history.OK || answer.Code == history.Unknown ||
-			answer.Provisional && answer.Code == history.Aborted && strings.Contains(answer.Message, "provisional reads") ||
+			answer.DoubtsItsReads() ||
 			answer.NoReply && (answer.Code == history.Unavailable || answer.Code == history.DeadlineExceeded)
 	}
 	if excused(op.Excuse, answer) {
@@ -102,7 +102,7 @@ func excused(excuse history.Excuse, answer history.Answer) bool {
 // in doubt may have reached the transaction's node, so it does if the refusal says just that.
 func explains(earlier, refusal history.Answer) bool {
 	inDoubt := slices.Contains([]history.Code{history.Unknown, history.Unavailable, history.DeadlineExceeded}, earlier.Code)
-	return earlier.Rollback && (earlier.Code == history.OK || earlier.Provisional && earlier.Code == history.Aborted || inDoubt && strings.Contains(refusal.Message, "rolled back"))
+	return earlier.Rollback && (earlier.Code == history.OK || earlier.DoubtsItsReads() || inDoubt && strings.Contains(refusal.Message, "rolled back"))
 }
 
 func requires(op *history.Op, value int64) bool {

@@ -16,7 +16,11 @@ const unlocking = 3 * time.Second
 func Unrivalled(ops []*history.Op, calm history.Span) *Violation {
 	for _, op := range ops {
 		abort, begun := op.Denial(), cmp.Or(op.Begun, op.Call)
-		if abort == nil || abort.Code != history.Aborted || begun < calm.From || abort.At > calm.To || slices.ContainsFunc(op.Answers, givesUp) {
+		if abort == nil || abort.Code != history.Aborted || begun < calm.From || abort.At > calm.To {
+			continue
+		}
+		// A Rollback that doubts its reads needs a rival as a commit does. The record of one on its own does not say when they were made.
+		if !(abort.DoubtsItsReads() && op.Kind == history.Write) && slices.ContainsFunc(op.Answers, givesUp) {
 			continue
 		}
 		isRival := func(other *history.Op) bool {

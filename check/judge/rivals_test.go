@@ -23,5 +23,11 @@ func TestAnAbortInACalmSpellNeedsARival(t *testing.T) {
 		if got := Unrivalled([]*history.Op{aborted, c.other}, history.Span{To: aborted.Last().At}); (got == nil) != c.isRival {
 			t.Errorf("%s: the judge says %v", name, got)
 		}
+		answer := aborted.Last()
+		answer.Rollback, answer.Provisional, answer.Message = true, true, "its provisional reads"
+		aborted.Answers = []history.Answer{answer}
+		if got := Unrivalled([]*history.Op{aborted, c.other}, history.Span{To: answer.At}); (got == nil) != c.isRival {
+			t.Errorf("%s, for a Rollback: the judge says %v", name, got)
+		}
 	}
 }

@@ -39,7 +39,7 @@ func Served(ops []*history.Op, calm history.Span, patience time.Duration) *Viola
 
 func failed(a history.Answer) bool {
 	if a.Rollback {
-		return a.Code != history.OK && !a.SaysCommitted()
+		return a.Code != history.OK && !a.SaysCommitted() && !a.DoubtsItsReads()
 	}
 	return a.Code == history.Unavailable || a.Code == history.ResourceExhausted || a.Code == history.DeadlineExceeded || a.Code == history.Unknown
 }

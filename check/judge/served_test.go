@@ -36,6 +36,9 @@ func TestARefusalInACalmSpellIsKnownByItsWords(t *testing.T) {
 	}{
 		{history.Answer{Rollback: true, Code: history.Unknown, Message: "a refused this call"}, true},
 		{history.Answer{Rollback: true, Code: history.Unknown, Message: "the transaction has committed"}, false},
+		{history.Answer{Rollback: true, Code: history.Aborted, Message: "its provisional reads"}, true},
+		{history.Answer{Rollback: true, Provisional: true, Code: history.Aborted, Message: "its provisional reads"}, false},
+		{history.Answer{Rollback: true, Provisional: true, Code: history.Aborted, Message: "contention"}, true},
 		{history.Answer{Rollback: true, Code: history.Unknown, Message: "the request's deadline passed"}, false},
 		{history.Answer{Code: history.DeadlineExceeded, Message: "a refused this call. The write may still commit"}, true},
 		{history.Answer{Code: history.DeadlineExceeded, Message: "the request's deadline passed. The write may still commit"}, false},
