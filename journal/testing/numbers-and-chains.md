@@ -26,6 +26,8 @@ All runs had five regions, on eight shared cores of a machine whose load was bet
 | Eight clients that claimed names by a query without an ancestor | Each name had one owner |
 | 25 clients in chains on one entity, with slow and refused links, dark regions, loss and a restart | 1,047 commits formed one line, and 505 of them had read no version. All 390 `Rollback`s and empty commits that succeeded had read a committed and current value |
 | The check with provisional reads, wrong clocks and 22 faults | No wrong answer in 77,673 operations |
+| The same without faults for 40 s, once its judge was mended | It passed, with 36,664 operations |
+| The check with only banks and numbers, strict reads, wrong clocks and 37 faults, and two restores | It passed, with 13,364 operations |
 | The check on three new nodes and two of `b299f29f`, with gateways of both and network faults | No wrong answer in 32,652 operations. Old and new nodes both refused `__next__` |
 
 ## The changed tests
@@ -39,3 +41,4 @@ All runs had five regions, on eight shared cores of a machine whose load was bet
 
 It did not try chains in overload, slow applications, provisional reads that only a token asks for, `quorate restore --group`, or wrong clocks in a mixed cluster.
 That formats up to 5 apply as before was judged from the code, and from the mixed cluster.
+An earlier run of the check was interrupted in a storm with a wrong clock, and then asked for a restore to a time 17 s after the end of its backup, which was refused. That was not traced.
