@@ -823,3 +823,4 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 6872: one time just ahead disarms the sample of `ttl set`](bug-6872-one-fast-clock-disarms-the-sample.md)
 - [Bug 6873: a pause and its end skip a new policy's wait](bug-6873-a-pause-skips-a-policys-wait.md)
 - [Bug 6874: half of a managed export is imported as if it were whole](bug-6874-an-export-names-a-file-twice.md)
+- [Bug 6890: a version of zero skips a mutation](bug-6890-a-version-of-zero-skips-a-mutation.md)
