@@ -273,6 +273,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [What fuzzing found](testing/fuzzing.md). What spoiled messages did to a node.
 - [Hostile clients: how our checks missed fourteen faults](testing/hostile-clients.md). How our checks missed fourteen faults that need only a request, and what they send now.
 - [The independent check: let the store state its order](testing/independent-check.md). Judging millions of operations from clients' records alone.
+- [Kept answers and early evidence](testing/kept-answers-and-early-evidence.md). An independent test of the new ways to a stale or wrong read found two: a kept answer outlived a repair, and a quick hash let two flipped bits pass.
 - [Long runs of the simulator and the models, up to `c64d4c4`](testing/long-runs-of-the-simulator.md). How often chance finds each missing rule, the bounds that were searched, and the seeds that failed.
 - [Loose ends of the examination](testing/loose-ends-of-the-examination.md). A verdict on each suspicion and small finding that seven reviews of `ebd6ebc` left without a reproduction.
 - [Making the simulator bite](testing/making-the-simulator-bite.md). Switching off each safety rule, to see if a seed fails.

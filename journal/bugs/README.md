@@ -818,3 +818,5 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 6602: version 14 does less with full cores](bug-6602-version-14-does-less-with-full-cores.md)
 - [Bug 6610: waiting commits take the memory of reads](bug-6610-waiting-commits-take-the-memory-of-reads.md)
 - [Bug 6640: a path that has become longer passes for a queue for ever](bug-6640-a-longer-path-passes-for-a-queue.md)
+- [Bug 6910: two flipped bits can pass the comparison of two packings](bug-6910-two-flipped-bits-pass-a-quick-hash.md)
+- [Bug 6911: a kept answer outlives a repair that leaves the digest as it is](bug-6911-a-kept-answer-outlives-a-repair.md)

@@ -35,7 +35,7 @@ A worker finds the parsed read and its last answer by the request's bytes (`api/
 
 | Danger | Why it is none |
 |---|---|
-| A repair puts another state after the same slot | The digest is compared, and not only the slot as in the trial |
+| A repair puts another state after the same slot | The digest is compared, and not only the slot as in the trial. That was [not enough](../bugs/bug-6911-a-kept-answer-outlives-a-repair.md), so the store also counts replaced rows |
 | An erasure | It is an entry of the log, so the digest changes. What is left in memory goes within two minutes |
 | A revoked token | No verdict is kept |
 | A changed index | Indexes do not change results. An answer that explains itself, or wishes for an index, is not kept |

@@ -63,7 +63,7 @@ Two clusters ran side by side on the same busy cores, twice, at 600 writes and 6
 |---|---|---|---|---|
 | A view of a cached group checks its record once and not twice, and is built in place. Whoever gives out rows still checks afterwards | `View::new` | 477; 445 | 323; 259 | −0.6% |
 | Inner futures are boxed, so that the outer ones are smaller | The calls at their home, with the leader's forecast | 6,970; 7,154 | 6,808; 6,969 | Up to −0.6% |
-| Two packings are compared by a quick hash of their checksums, without encoding the state | `seal::twice` | 756; 715 | 574; 594 | −0.5% |
+| Two packings are compared by a quick hash of their checksums, without encoding the state. **[Taken out again](../bugs/bug-6910-two-flipped-bits-pass-a-quick-hash.md)** | `seal::twice` | 756; 715 | 574; 594 | −0.5% |
 | A batch of messages prefetches its shards' replicas | Receiving, with its prefetching | 1,874; 1,847 | 1,731; 1,746 | −0.4% |
 | A received message is checked where it lies | `memmove`, which has all the other savings of copies too | 2,067; 1,983 | 1,694; 1,790 | −1% for all |
 | A result stays in one box, and a job prefetches its votes and rows | Applies, with their prefetching | 1,840; 1,897 | 1,789; 1,900 | None: the misses only move |

@@ -26,14 +26,20 @@ fn after_an_outage(options: &str, then: &str) -> String {
 
 #[test]
 fn a_region_takes_its_groups_back_gradually_unless_the_others_have_room() {
-    let taken_back = |others: &str| {
+    let taken_back = |others: &str, seconds: usize| {
         let [reads, roles] = ["ask a x", "roles"].map(|command| in_each(60, command));
-        let then = format!("join all all\nrun 20000\n{others}\nrun 1500\n{reads}answers\nrun 300\n{roles}");
+        let seconds = format!("{reads}answers\nrun 300\n{roles}run 1000\n").repeat(seconds);
+        let then = format!("join all all\nrun 20000\n{others}\nrun 1500\n{seconds}");
         let played = after_an_outage("ousted_groups=0", &then);
-        assert_eq!(played.matches("a reads x=2").count(), 60, "{played}");
-        played.matches("leader: a,").count()
+        // It reads the others under its lease all the same.
+        let at_once = played.matches("a reads x=2 at once").count();
+        assert_eq!(played.matches("a reads x=2").count(), then.matches("ask a x").count(), "{played}");
+        assert!(at_once + 1 >= then.matches("ask a x").count(), "{played}");
+        let leaders = played.lines().rev().filter(|line| line.starts_with("leader: "));
+        leaders.take(60).filter(|line| line.starts_with("leader: a,")).count()
     };
-    assert_eq!([taken_back(""), taken_back("overload bc true")], [60, 16]);
+    assert_eq!(taken_back("", 1), 60);
+    assert_eq!([1, 2, 4].map(|seconds| taken_back("overload bc true", seconds)), [16, 32, 60]);
 }
 
 /// Bug 3069.

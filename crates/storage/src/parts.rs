@@ -48,6 +48,8 @@ pub struct PartitionState {
     /// Whether a peer is away or behind, and so will need this partition's old entries. It is `None` until the protocol has said.
     pub is_log_needed: Mutex<Option<bool>>,
     pub forecasts: Held,
+    /// See [`Store::replacements`](crate::Store::replacements).
+    pub replacements: [AtomicU32; 32],
 }
 
 /// An open store, without its threads.
@@ -98,6 +100,12 @@ pub struct Parts {
 }
 
 impl Parts {
+    /// The count that a group shares with some others of its partition.
+    pub fn replacements(&self, group: GroupId) -> &AtomicU32 {
+        let counts = &self.partitions[self.partition_of(group).index()].replacements;
+        &counts[usize::from(group.0[15]) % counts.len()]
+    }
+
     /// Whether compaction is at work, and so far behind that checkpoints wait for it.
     pub fn is_compaction_overdue(&self) -> bool {
         self.engine.is_compacting() && self.engine.sizes().unmerged > self.most_unmerged.load(SeqCst)
@@ -114,7 +122,8 @@ impl Parts {
             let memory =
                 Mutex::new(Memory::new(format.shards, tables.clone(), metadata, cache_bytes, windows));
             let (unlocked, unsynced_stamp, is_log_needed, forecasts) = Default::default();
-            PartitionState { memory, unlocked, unsynced_stamp, is_log_needed, forecasts }
+            let replacements = Default::default();
+            PartitionState { memory, unlocked, unsynced_stamp, is_log_needed, forecasts, replacements }
         };
         Ok(Parts {
             format,

@@ -133,6 +133,12 @@ impl Store {
         listings::find(&self.parts, group, read)
     }
 
+    /// A number that changes when a group's rows are replaced, or a wrong index is dropped. Neither need change its digest, so
+    /// whoever keeps an answer must read this before the view, and compare it before each use. It never blocks.
+    pub fn replacements(&self, group: GroupId) -> u32 {
+        self.parts.replacements(group).load(SeqCst)
+    }
+
     /// Lets the store keep the answer that a read got from a view, if that is a query's and is still current.
     /// It never blocks.
     pub fn offer_listing(&self, view: &View, read: &Read, reply: &Reply) {

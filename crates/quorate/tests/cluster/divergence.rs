@@ -368,6 +368,35 @@ async fn a_transaction_neither_reads_nor_commits_a_wrong_copy_after_its_repair()
     all_count(&rig, 1).await;
 }
 
+/// Bug 6911. The planted row leaves the digest as it is, and so does its repair.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateways_read_gets_no_kept_answer_of_a_wrong_copy_after_its_repair() {
+    let rig = mark_once(Rig::start_with(|it| (it.gateways, it.shards) = (true, Some(16))).await).await;
+    plant(&rig, EuWest, 41).await;
+    let client = Client::new(&rig.demo.gateways().await.unwrap()[EuWest.index()].endpoint);
+    // Each request has its own kept answer.
+    let count = async |request: i64| {
+        let keys = vec![key(&[("Tally", TALLY)]), key(&[("Tally", TALLY), ("Absent", request)])];
+        let found =
+            client.lookup(ConsistencyType::ReadConsistency(ReadConsistency::Strong.into()), keys).await;
+        found.ok().and_then(|it| it[0].properties["count"].value_type.clone())
+    };
+    let [wrong, right] = [41, 1].map(|it| Some(pb::value::ValueType::IntegerValue(it)));
+    let lease_reads = async || metric(rig.node(EuWest), r#"quorate_events_total{event="lease_read"}"#).await;
+    let is_leased = async |request, expected| {
+        let before = lease_reads().await;
+        count(request).await == expected && lease_reads().await > before
+    };
+    for request in 1..=20 {
+        eventually("the wrong copy is read", async || is_leased(request, wrong.clone()).await).await;
+    }
+    rig.command("diverged keep Tally/7 --project test --region us-east");
+    eventually("it is repaired", async || is_leased(21, right.clone()).await).await;
+    for request in 1..=20 {
+        assert_ne!(count(request).await, wrong);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn keep_claims_neither_a_dark_region_nor_a_group_that_does_not_exist() {
     let rig = with_one_mark().await;

@@ -1,5 +1,6 @@
 //! Changing a group's rows: one writer at a time, and without holding the partition's lock while it works.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use quorate_protocol::{GroupId, Partition};
@@ -132,6 +133,9 @@ impl<'a> GroupLock<'a> {
 
         if let Some(state) = record.as_ref().map(|record| record.state).filter(|_| !is_beneath_mark) {
             memory.listings.note_write(group, known);
+            if known.is_none() {
+                parts.replacements(group).fetch_add(1, SeqCst);
+            }
             memory.metadata.drop_votes_through(group, state.head.applied);
             memory.active.touch(shard, group).state = Some(state);
             memory.moved.get_mut(&shard).map(|moved| moved.insert(group));

@@ -269,7 +269,9 @@ impl GroupRecord {
 
 impl Hash for GroupRecord {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        (&self.state, self.checksum, &self.steps).hash(hasher);
+        let mut state = [0; 2 * size_of::<State>()];
+        hasher.write(postcard::to_slice(&self.state, &mut state).expect("a state is small"));
+        (self.checksum, &self.steps).hash(hasher);
     }
 }
 

@@ -6,10 +6,9 @@
 //!
 //! A checksum says nothing of a bit that has flipped before it was taken. So whatever is made from other rows is [made twice](twice).
 
-use std::hash::{BuildHasher, Hash};
+use std::hash::{BuildHasher, BuildHasherDefault, Hash};
 
-use rustc_hash::FxBuildHasher;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_64_with_seed};
 
 use crate::{Error, Result};
 
@@ -29,14 +28,12 @@ pub fn open<'a>(key: &[u8], sealed: &'a [u8]) -> Option<&'a [u8]> {
 
 /// What `make` returns twice in a row. It must work from what has a checksum, and return what has one. A bit that flips in
 /// between spoils only one attempt, and with it two comparisons.
-///
-/// Attempts are compared by a hash of their checksums and a few numbers. A quick hash is enough, since it shows any change to one of those.
 pub fn twice<T: Hash>(mut make: impl FnMut() -> Result<T>) -> Result<T> {
     let mut last = None;
     for _ in 0..4 {
         let made = make();
         let Ok(value) = &made else { return made };
-        let hash = FxBuildHasher.hash_one(value);
+        let hash = BuildHasherDefault::<Xxh3Default>::default().hash_one(value);
         if last.replace(hash) == Some(hash) {
             return made;
         }
@@ -47,4 +44,23 @@ pub fn twice<T: Hash>(mut make: impl FnMut() -> Result<T>) -> Result<T> {
 /// The error for rows that have failed a check.
 pub fn broken() -> Error {
     Error::GroupDamaged("a row no longer matches its checksum, so this machine's memory may be faulty".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 6910. A hash that only adds and multiplies lets changes in the high bits of two numbers cancel out.
+    #[test]
+    fn no_two_flipped_bits_make_an_attempt_pass_for_a_sound_one() {
+        let sound = (7_u64, 0x9e37_79b9_7f4a_7c15_u64, 0_u64);
+        for (first, second) in (0..192).flat_map(|first| (0..first).map(move |second| (first, second))) {
+            let mut flips = [0_u64; 3];
+            [first, second].into_iter().for_each(|bit| flips[bit / 64] ^= 1 << (bit % 64));
+            let spoiled = (sound.0 ^ flips[0], sound.1 ^ flips[1], sound.2 ^ flips[2]);
+            let mut attempts = [sound, spoiled, sound, sound].into_iter();
+            let made = twice(|| Ok(attempts.next().unwrap()));
+            assert_eq!(made.unwrap(), sound, "bits {first} and {second}");
+        }
+    }
 }

@@ -17,11 +17,13 @@ pub struct WarmReply {
     pub reply: Reply,
     /// The digest tells this state from another one after the same slot, which a repair may have put in its place.
     state: Confirmed,
+    /// A repair can also mend rows and leave the digest as it is (bug 6911). So can the return of a shard that was deleted.
+    replacements: u32,
 }
 
 impl WarmReply {
-    fn holds_for(&self, read: &Read, state: Confirmed) -> bool {
-        self.state == state && self.reply.is_still_for(read)
+    fn holds_for(&self, read: &Read, state: Confirmed, replacements: u32) -> bool {
+        self.state == state && self.replacements == replacements && self.reply.is_still_for(read)
     }
 }
 
@@ -42,11 +44,16 @@ impl Worker {
         let is_free = driver.is_here() && self.check_in_service().is_ok();
         let state = is_free.then(|| driver.settled(group))??;
         let reading = Reading { worker: self, driver, group, read, plan };
-        match last.as_mut().filter(|it| it.holds_for(read, state)) {
+        let replacements = self.shared.store.replacements(group).wrapping_add(driver.deletions());
+        match last.as_mut().filter(|it| it.holds_for(read, state, replacements)) {
             // It costs only its bytes this time.
             Some(it) => it.reply.work = 0,
             None => {
-                *last = self.reply_from_memory(&reading, state.slot).map(|reply| WarmReply { reply, state })
+                *last = self.reply_from_memory(&reading, state.slot).map(|reply| WarmReply {
+                    reply,
+                    state,
+                    replacements,
+                })
             }
         }
         let reply = &mut last.as_mut()?.reply;
@@ -103,10 +110,12 @@ mod tests {
         let kept = WarmReply {
             reply: quorate_entity::read(&MemoryRows::default(), state.slot, &read).unwrap(),
             state,
+            replacements: 3,
         };
-        assert!(kept.holds_for(&read, state));
-        assert!(!kept.holds_for(&read, Confirmed { digest: Digest([2; 8]), ..state }));
-        assert!(!kept.holds_for(&read, Confirmed { slot: Slot(8), ..state }));
-        assert!(!kept.holds_for(&other, state));
+        assert!(kept.holds_for(&read, state, 3));
+        assert!(!kept.holds_for(&read, state, 4));
+        assert!(!kept.holds_for(&read, Confirmed { digest: Digest([2; 8]), ..state }, 3));
+        assert!(!kept.holds_for(&read, Confirmed { slot: Slot(8), ..state }, 3));
+        assert!(!kept.holds_for(&other, state, 3));
     }
 }
