@@ -25,6 +25,7 @@ All runs had five regions, on eight shared cores of a machine whose load was bet
 | 253 commits that each took numbers in a busy group and a new one. 24 had also read a quiet group | No gap and no double, and the quiet group kept its version |
 | Eight clients that claimed names by a query without an ancestor | Each name had one owner |
 | 25 clients in chains on one entity, with slow and refused links, dark regions, loss and a restart | 1,047 commits formed one line, and 505 of them had read no version. All 390 `Rollback`s and empty commits that succeeded had read a committed and current value |
+| 200 such clients that each took 30 ms, for 20 s, beside as many with strict reads on another entity | Both lines were right. The chains committed 203, and the strict ones 127, of which none was shown a zero |
 | The check with provisional reads, wrong clocks and 22 faults | No wrong answer in 77,673 operations |
 | The same without faults for 40 s, once its judge was mended | It passed, with 36,664 operations |
 | The check with only banks and numbers, strict reads, wrong clocks and 37 faults, and two restores | It passed, with 13,364 operations |
@@ -39,6 +40,6 @@ All runs had five regions, on eight shared cores of a machine whose load was bet
 
 ## Not tried
 
-It did not try chains in overload, slow applications, provisional reads that only a token asks for, `quorate restore --group`, or wrong clocks in a mixed cluster.
+It did not compare overloaded chains with those of `b299f29f`. Nor did it try provisional reads that only a token asks for, `quorate restore --group`, or wrong clocks in a mixed cluster.
 That formats up to 5 apply as before was judged from the code, and from the mixed cluster.
 An earlier run of the check was interrupted in a storm with a wrong clock, and then asked for a restore to a time 17 s after the end of its backup, which was refused. That was not traced.
