@@ -824,3 +824,5 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 6873: a pause and its end skip a new policy's wait](bug-6873-a-pause-skips-a-policys-wait.md)
 - [Bug 6874: half of a managed export is imported as if it were whole](bug-6874-an-export-names-a-file-twice.md)
 - [Bug 6890: a version of zero skips a mutation](bug-6890-a-version-of-zero-skips-a-mutation.md)
+- [Bug 6910: two flipped bits can pass the comparison of two packings](bug-6910-two-flipped-bits-pass-a-quick-hash.md)
+- [Bug 6911: a kept answer outlives a repair that leaves the digest as it is](bug-6911-a-kept-answer-outlives-a-repair.md)
