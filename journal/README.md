@@ -268,17 +268,20 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Disks and the upgrade](testing/disks-and-the-upgrade.md)
 - [Do the tests of real processes bite?](testing/do-the-process-tests-bite.md). Planted bugs against the tests of real processes.
 - [Earlier faults, tried again](testing/earlier-faults-tried-again.md). The scripts of earlier faults were run against `b98dc09d`. No fault has returned. The known issues 46 and 261 are still there.
+- [An independent test of expiry, declared indexes and the feed](testing/expiry-indexes-and-the-feed.md)
 - [Faults that the check lacked: how we missed thirty](testing/faults-that-the-check-lacked.md). How our checks missed thirty faults of disks, identity, clocks and tokens.
 - [Fences, closes and the busiest group, tested](testing/fences-closes-and-the-busiest-group.md). An independent test of the ceilings, the closes of one group and the Finish, with a record of what clients got under faults.
 - [Fixtures of version 12](testing/fixtures-of-version-12.md). Version 12 had fixtures only for backups. It now has a killed cluster, a log, a commit list and an export too, which `tests/fixtures/12/make` writes.
 - [What fuzzing found](testing/fuzzing.md). What spoiled messages did to a node.
 - [Hostile clients: how our checks missed fourteen faults](testing/hostile-clients.md). How our checks missed fourteen faults that need only a request, and what they send now.
 - [The independent check: let the store state its order](testing/independent-check.md). Judging millions of operations from clients' records alone.
+- [Kept answers and early evidence](testing/kept-answers-and-early-evidence.md). An independent test of the new ways to a stale or wrong read found two: a kept answer outlived a repair, and a quick hash let two flipped bits pass.
 - [Long runs of the simulator and the models, up to `c64d4c4`](testing/long-runs-of-the-simulator.md). How often chance finds each missing rule, the bounds that were searched, and the seeds that failed.
 - [Loose ends of the examination](testing/loose-ends-of-the-examination.md). A verdict on each suspicion and small finding that seven reviews of `ebd6ebc` left without a reproduction.
 - [Making the simulator bite](testing/making-the-simulator-bite.md). Switching off each safety rule, to see if a seed fails.
 - [Measuring without flattering the store](testing/measuring-what-flatters-a-store.md). Full mailboxes beyond memory, two commits under one generator, and a first attempt at a cheap generator.
 - [Memory at ten times the load](testing/memory-at-ten-times-the-load.md). The cases that had exhausted a node's memory stay bounded at ten times their size.
+- [An independent test of the next number and of chains](testing/numbers-and-chains.md). What it tried against [the next number](../transactions/the-next-number.md), [a region's turn](../transactions/a-turn-goes-to-a-whole-region.md), the query in five rounds and bug 5955.
 - [What Quorate promised at `ebd6ebc`](testing/promises-and-verdicts.md). Each promise of that commit, with an independent verdict.
 - [Runs of the check up to `ebd6ebc`](testing/runs-of-the-check.md). Seeds, faults and failures, on one machine and on real ones.
 - [Suspicions about the store](testing/suspicions-about-the-store.md). The verdict on each suspicion about bad blocks and the store, and attempts to break six fixes.
