@@ -119,7 +119,7 @@ test-rust: setup-lint build
 	cargo nextest run $(PRODUCT) -E '($(ABOUT_DISKS)) - binary(crash)'
 	$(IN_MEMORY) cargo nextest run $(PRODUCT) -E 'not ($(ABOUT_DISKS))'
 	cargo test $(PRODUCT) --doc
-	unshare --map-root-user --mount cargo test $(PRODUCT) --test cluster -- --ignored a_disk_fills counter_dir_is_full a_second_mount
+	unshare --map-root-user --mount cargo test $(PRODUCT) --test cluster -- --ignored a_disk_fills counter_dir_is_full a_second_mount clients_fill_every_disk
 
 # These share out the cores among themselves, so they need to be in one process.
 test-crashes:
@@ -145,7 +145,7 @@ test-check: build checker
 
 # The check must name the promise that a planted bug breaks.
 CATCH = QUORATE_SABOTAGE=$(1) target/release/quorate-check --binary target/sabotage/quorate --dir target/sabotage \
-	--length 2m --storm 10s --rate 400 --calm 0 --backup=false $(3) \
+	--length 2m --storm 10s --rate 400 --calm 0 --backup=false --feeds "" $(3) \
 	> target/sabotage/$(1).log; cat target/sabotage/$(1).log; grep -qE 'cases break "($(2))' target/sabotage/$(1).log
 AT_GATEWAYS := --hostile call-orders,forged-ids --faults gateway-kill,gateway-pause,gateway-wipe
 AT_LINKS := --hostile "" --faults slow,dark,cut

@@ -87,6 +87,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Only an operator writes a disk off](membership/only-an-operator-writes-a-disk-off.md). The automatic rebuild lost writes, and is now a drain; salvage after three lost disks.
 - [Queries while shards move](membership/queries-while-shards-move.md). A query of all shards waits for the slowest, and one was always between two holders.
 - [Moving a group whole, and proving that copies agree](membership/state-transfer-and-verify.md). Copying a group whole, and proving that copies agree.
+- [Weights and pins](membership/weights-and-pins.md). Shares follow weights by Sainte-Laguë's method, and a shard that was moved by hand is pinned. A new cluster has 2,048 shards.
 
 ## Transactions and queries
 
@@ -94,9 +95,11 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A gateway decides how a transaction ends](transactions/a-gateway-decides-how-a-transaction-ends.md). A list beside the application replaces a second log, and makes every commit apply at most once.
 - [A mail server on top](transactions/a-mail-server.md). Deliveries take no UID, so they never conflict. Reads of what never changes are snapshot reads, because current ones wait in a busy group.
 - [A mailbox that is put back](transactions/a-mailbox-that-is-put-back.md). How the mail server notices a restore or an import, which take its counters back.
+- [A turn goes to a whole region](transactions/a-turn-goes-to-a-whole-region.md). With provisional reads, a region's transactions read one another's commits before those have reached the leader (bugs 6250 and 6057).
 - [A transaction takes effect at most once, whatever the clocks say](transactions/at-most-once-without-clocks.md). How long outcomes are kept, without trusting a clock.
 - [What has changed since a version](transactions/changed-since.md). Queries of `__version__` and `__deleted__` let a device synchronise without a counter that conflicts.
 - [Crates for routing and transactions](transactions/crates-for-routing-and-transactions.md). Nodes, gateways and the simulator share that code.
+- [Declared indexes over all groups lie on the disk](transactions/declared-indexes-over-all-groups.md)
 - [Deletions are remembered by time, and a group can be erased](transactions/deletions-by-time-and-erasure.md)
 - [Every path that answers or checks a read](transactions/every-path-of-a-read.md). Which function proves each answer current, confirmed and free of locks.
 - [Expiry, and the lists of groups that are due](transactions/expiry-and-the-due-lists.md)
@@ -108,6 +111,8 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Reads at an earlier time](transactions/read-time.md). A `read_time` executes logged entries over a kept checkpoint, so that a write stores nothing for it.
 - [A group's rows, and indexes that hold the entity](transactions/rows-and-covering-indexes.md). A group's rows, and a listing in one scan.
 - [The busiest group of a transaction decides it, and takes no lock](transactions/the-busiest-group-decides.md). A shared calendar takes bookings that each also write a guest's group (bug 6051).
+- [The feed](transactions/the-feed.md). A feed of all changes is a question about the present state. It needs no log and no index, since each group already records its recent changes.
+- [A commit takes the next number](transactions/the-next-number.md). A delivery numbers its message without reading the mailbox, and why the mail example still cannot.
 - [The replies of one read show all of a transaction or none](transactions/the-replies-of-one-read.md)
 - [A transaction is compressed once, where it is made](transactions/transactions-are-compressed.md). What a write costs the WAN.
 - [A transaction lives at one node, and the log has the last word](transactions/transactions-at-home.md). Answers that are safe for clients which resend and retry.
@@ -120,12 +125,14 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A backup of two bases](storage/a-backup-of-two-bases.md). A shard is copied once in each retention period, with zstd. Bases that leave out unchanged mailboxes would save nothing more.
 - [A backup's time](storage/a-backups-time.md). A backup's end is a closed version. It goes back with a clock that is put right, unless writes have used the wrong date.
 - [A bad block costs what it held](storage/a-bad-block-costs-what-it-held.md). Getting a bad block out of RocksDB without bringing back deleted rows, and the scrubber.
+- [A bound on the backlog](storage/a-bound-on-the-backlog.md). Replacing every message took 1.74 times the packed size. The layout was not at fault: the order of compactions, an old snapshot and the lack of any bound were.
 - [A check of a disk reads no cache](storage/a-check-reads-no-cache.md)
 - [A gap is not a crash](storage/a-gap-is-not-a-crash.md). Telling damage from a torn write, with a write-ahead log of our own.
 - [A stall every five seconds](storage/a-stall-every-five-seconds.md). Where a commit's p99 came from.
 - [A vote log and checkpoints](storage/a-vote-log-and-checkpoints.md). One log for votes, restarts and catch-up, and rows that wait in memory.
 - [Backups: images and entries, in a chain that any replica may continue](storage/backups.md). A backup holds images of groups and the entries after them. Each shard's files are created only if absent, so nobody is elected.
 - [Data beyond memory](storage/beyond-memory.md). What a store costs when its mailboxes do not fit, and what each remedy gained.
+- [Changing the backup's key](storage/changing-the-backups-key.md). A new key seals new files, and opens a file that holds all former keys. Each later part is marked with its key's number.
 - [Compaction gives way](storage/compaction-gives-way.md). A lower priority, fewer rewrites, and the limits that only terabytes reach.
 - [Staying under twice the live data](storage/disk-space.md). Staying under twice the live data.
 - [Fewer keys](storage/fewer-keys.md). Cost goes by the key, so a small group is one value.
@@ -135,9 +142,11 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Packed tables](storage/packed-tables.md)
 - [Queries without an ancestor](storage/queries-without-an-ancestor.md). Indexes in memory that only name groups, and batches that compare instead of keeping a state.
 - [Rules for room](storage/rules-for-room.md). Each node records in the map how full its disk is. A shard refuses commits that add data once its replicas with room are no majority.
+- [Sizes by sampling](storage/sizes-by-sampling.md). Nodes count each project's groups and read a random sample of them. So statistics cost a write nothing, and their work does not grow with a node's bytes.
 - [The storage engine, and what its settings are worth](storage/storage-engine.md). Why RocksDB, and how little its settings are worth.
 - [The backup's secrets](storage/the-backups-secrets.md). Each node has the key and the credentials in files of its own. The map has only the URL and the key's fingerprint.
 - [The cache gives way](storage/the-cache-gives-way.md). Half of an overloaded node's memory was the allocator's, so the node now watches what it really takes.
+- [The level of zstd](storage/the-level-of-zstd.md). The last level is packed with zstd's level 1, and not 3.
 - [The log is kept by age](storage/the-log-by-age.md). It has all of `history_s` while the disk has room, and an idle node fills its segments with zeros so that they can expire.
 - [The log waits for its peers](storage/the-log-waits-for-its-peers.md). The log is kept for as long as a peer is away or behind, and the disk has room.
 - [The log waits for the backup](storage/the-log-waits-for-the-backup.md). A backup that lags counts as a peer that is away. Each node reads the tally by itself, and holds its log from a position.
@@ -177,6 +186,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 ## CPU and overload
 
 - [A backlog gets what is left](speed/a-backlog-gets-what-is-left.md). Why overload made work dearer, and why that outlasted it.
+- [A comparison that skips nothing](speed/a-comparison-that-skips-nothing.md). The search for a store's most takes every step, and MongoDB's sets must be steady before a step begins.
 - [A fifth of the peak](speed/a-fifth-of-the-peak.md). With the peak's rate on each link, packets halved but whole machines saved little. Faults failed fewer operations, and starved machines more.
 - [A read in four steps](speed/a-read-in-four-steps.md)
 - [A share beside a nearly idle project](speed/a-share-beside-an-idle-project.md). Not fixed. One variant was fast and harmed the neighbour, and another spared it and was slow. The last is a patch, and was never run.
@@ -184,6 +194,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A warm read is a plain function](speed/a-warm-read-is-a-plain-function.md). A read that need not wait does without futures, whose copies topped its profile.
 - [The baseline](speed/baseline.md). The first full run, which later figures are compared with.
 - [Beside etcd and Cassandra](speed/beside-etcd-and-cassandra.md). The last whole run of the comparison, on code without gateways.
+- [Beyond saturation](speed/beyond-saturation.md). No single change of version 14 explains bug 6602. Both versions lose writes to reads, refusals and calls that go abroad. Retries now get a shorter queue, and a worker with idle time holds no commits.
 - [Calls and votes share packets](speed/calls-and-votes-share-packets.md). Under load, a gateway's calls for one node take one link, and links write at most once in a beat (bug 6150).
 - [Commits give way first](speed/commits-give-way-first.md). What a cluster does with twice the load that its cores carry, and with the backlog afterwards.
 - [Counting the steps of a write](speed/counting-the-steps-of-a-write.md). Which steps could still be dropped, and what each gave.
@@ -201,6 +212,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [One thread until it is busy, and a beat while CPU is short](speed/one-thread-until-it-is-busy.md). Waking fewer threads.
 - [Overload at `a621a51b`](speed/overload-at-a621a51b.md). An independent test compared the new admission, credit and fences with `b299f29f` on a quiet machine. Links, packets and waits have gained. Saturation, CPU and a flood's neighbours have lost.
 - [Overload](speed/overload.md). The first design of admission, partly replaced.
+- [Packets at 400 machines](speed/packets-at-400-machines.md). A published map lets an application keep each user to one gateway, which wins. A hop within the region cost more CPU than it could save.
 - [Partitions that fold](speed/partitions-that-fold.md). A node uses only as many workers as its load needs, and their partitions share packets.
 - [Patching a listing](speed/patching-a-listing.md). After a write, a cached query runs again over only its old results and the changed rows.
 - [Refusals keep their type, and a worker reports once](speed/refusals-keep-their-type.md). A failure's cause travels inside its status, and one function makes the report of a worker's load.
@@ -218,8 +230,10 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [The slowest of sixty](speed/the-slowest-of-sixty.md). One bad machine set the rate of the whole cluster.
 - [The tail of reads](speed/the-tail-of-reads.md). What the slowest 1% of `mail`'s reads wait for, and why most of that stays.
 - [The write path near its limit](speed/the-write-path-near-its-limit.md). What is left of a write's CPU, and why no redesign of it would give much.
+- [Twice the reads](speed/twice-the-reads.md). A plain read takes a short way through the port, and its node keeps its answer while the group's digest stays the same.
 - [Warm memory](speed/warm-memory.md). Caches that follow the machine, what that put at risk, and two changes to the allocator whose gain we could not show.
 - [What a gateway costs](speed/what-a-gateway-costs.md). From 170 µs a call to 36, against a target of 30.
+- [What a write copies, and where version 14 lost its CPU](speed/what-a-write-copies.md)
 - [Two packets for each answer, a thread for each cold read, and what is left](speed/what-is-left-of-the-cpu.md). Fewer packets, cheaper cold reads, and why there is no vote log.
 - [What the comparison measured](speed/what-the-comparison-measured.md). Its most reads were of users that do not exist.
 - [What the new features cost those who do not use them](speed/what-the-features-cost-mail.md). `mail` before and after each of them.
@@ -254,22 +268,26 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Disks and the upgrade](testing/disks-and-the-upgrade.md)
 - [Do the tests of real processes bite?](testing/do-the-process-tests-bite.md). Planted bugs against the tests of real processes.
 - [Earlier faults, tried again](testing/earlier-faults-tried-again.md). The scripts of earlier faults were run against `b98dc09d`. No fault has returned. The known issues 46 and 261 are still there.
+- [An independent test of expiry, declared indexes and the feed](testing/expiry-indexes-and-the-feed.md)
 - [Faults that the check lacked: how we missed thirty](testing/faults-that-the-check-lacked.md). How our checks missed thirty faults of disks, identity, clocks and tokens.
 - [Fences, closes and the busiest group, tested](testing/fences-closes-and-the-busiest-group.md). An independent test of the ceilings, the closes of one group and the Finish, with a record of what clients got under faults.
 - [Fixtures of version 12](testing/fixtures-of-version-12.md). Version 12 had fixtures only for backups. It now has a killed cluster, a log, a commit list and an export too, which `tests/fixtures/12/make` writes.
 - [What fuzzing found](testing/fuzzing.md). What spoiled messages did to a node.
 - [Hostile clients: how our checks missed fourteen faults](testing/hostile-clients.md). How our checks missed fourteen faults that need only a request, and what they send now.
 - [The independent check: let the store state its order](testing/independent-check.md). Judging millions of operations from clients' records alone.
+- [Kept answers and early evidence](testing/kept-answers-and-early-evidence.md). An independent test of the new ways to a stale or wrong read found two: a kept answer outlived a repair, and a quick hash let two flipped bits pass.
 - [Long runs of the simulator and the models, up to `c64d4c4`](testing/long-runs-of-the-simulator.md). How often chance finds each missing rule, the bounds that were searched, and the seeds that failed.
 - [Loose ends of the examination](testing/loose-ends-of-the-examination.md). A verdict on each suspicion and small finding that seven reviews of `ebd6ebc` left without a reproduction.
 - [Making the simulator bite](testing/making-the-simulator-bite.md). Switching off each safety rule, to see if a seed fails.
 - [Measuring without flattering the store](testing/measuring-what-flatters-a-store.md). Full mailboxes beyond memory, two commits under one generator, and a first attempt at a cheap generator.
 - [Memory at ten times the load](testing/memory-at-ten-times-the-load.md). The cases that had exhausted a node's memory stay bounded at ten times their size.
+- [An independent test of the next number and of chains](testing/numbers-and-chains.md). What it tried against [the next number](../transactions/the-next-number.md), [a region's turn](../transactions/a-turn-goes-to-a-whole-region.md), the query in five rounds and bug 5955.
 - [What Quorate promised at `ebd6ebc`](testing/promises-and-verdicts.md). Each promise of that commit, with an independent verdict.
 - [Runs of the check up to `ebd6ebc`](testing/runs-of-the-check.md). Seeds, faults and failures, on one machine and on real ones.
 - [Suspicions about the store](testing/suspicions-about-the-store.md). The verdict on each suspicion about bad blocks and the store, and attempts to break six fixes.
 - [Suspicions about waiting and memory](testing/suspicions-about-waiting-and-memory.md). What became of the suspicions that reviews of the protocol and the workers left.
 - [Tests that were loosened, and tests that fail on a busy machine](testing/tests-that-were-loosened.md). What became of each test that was loosened after a failure, and why some fail on a busy machine.
+- [The backlog and a full disk](testing/the-backlog-and-a-full-disk.md). An independent test of [the bound on the backlog](../storage/a-bound-on-the-backlog.md), the fix of bug 5880 and the conversion's small steps. It found no lost data.
 - [Testing the census, and the third fixes of version 13](testing/the-census-and-the-third-fixes.md). What independent tests found, what they did not reach, and the runs that failed.
 - [The console's test of catching up](testing/the-consoles-test-of-catching-up.md). A darkness of under three seconds leaves nothing to catch up on, so the test now kills the dark region's node.
 - [The excuses of version 12](testing/the-excuses-of-version-12.md). A review of `729cc945` listed 19 places where the check or the simulator excused a fault, or a test was loosened, unsteady or never run. One is gone, seven are narrower, and eleven are still there.

@@ -816,4 +816,15 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 6600: starved machines fail more calls than they did](bug-6600-starved-machines-fail-more-calls.md)
 - [Bug 6601: a moved node is ready before it has saved its place](bug-6601-a-moved-node-is-ready-before-it-has-saved-its-place.md)
 - [Bug 6602: version 14 does less with full cores](bug-6602-version-14-does-less-with-full-cores.md)
+- [Bug 6610: waiting commits take the memory of reads](bug-6610-waiting-commits-take-the-memory-of-reads.md)
 - [Bug 6640: a path that has become longer passes for a queue for ever](bug-6640-a-longer-path-passes-for-a-queue.md)
+- [Bug 6830: the preload's window closes over a WAN](bug-6830-the-preloads-window-closes-over-a-wan.md)
+- [Bug 6831: checkpoints wait for compaction on an empty disk](bug-6831-checkpoints-wait-on-an-empty-disk.md)
+- [Bug 6870: a salvage brings back a removed policy for expiry](bug-6870-a-salvage-brings-back-a-removed-policy.md)
+- [Bug 6871: nothing expires in a group that was empty when the policy was set](bug-6871-an-empty-group-misses-its-projects-indexes.md)
+- [Bug 6872: one time just ahead disarms the sample of `ttl set`](bug-6872-one-fast-clock-disarms-the-sample.md)
+- [Bug 6873: a pause and its end skip a new policy's wait](bug-6873-a-pause-skips-a-policys-wait.md)
+- [Bug 6874: half of a managed export is imported as if it were whole](bug-6874-an-export-names-a-file-twice.md)
+- [Bug 6890: a version of zero skips a mutation](bug-6890-a-version-of-zero-skips-a-mutation.md)
+- [Bug 6910: two flipped bits can pass the comparison of two packings](bug-6910-two-flipped-bits-pass-a-quick-hash.md)
+- [Bug 6911: a kept answer outlives a repair that leaves the digest as it is](bug-6911-a-kept-answer-outlives-a-repair.md)

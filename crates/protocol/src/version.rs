@@ -44,8 +44,18 @@ pub enum Feature {
     Top,
     /// The map has offsets between versions and the time, and a node stores the dates that it has used.
     VersionOffsets,
+    /// Nodes ask each other for the changes of a shard.
+    Feed,
+    /// Nodes ask each other for the sizes of their shards.
+    Statistics,
+    /// The map has the nodes' weights, and the shards that are pinned to them.
+    PlacementPreferences,
+    /// A backup has files that a later key has sealed.
+    BackupKeyChanges,
     /// The map has policies for expiry, and groups have their indexes.
     Expiry,
+    /// Groups and stores have the declared indexes for queries without an ancestor.
+    GlobalIndexes,
 }
 
 impl Feature {

@@ -48,6 +48,8 @@ pub struct PartitionState {
     /// Whether a peer is away or behind, and so will need this partition's old entries. It is `None` until the protocol has said.
     pub is_log_needed: Mutex<Option<bool>>,
     pub forecasts: Held,
+    /// See [`Store::replacements`](crate::Store::replacements).
+    pub replacements: [AtomicU32; 32],
 }
 
 /// An open store, without its threads.
@@ -66,6 +68,8 @@ pub struct Parts {
     pub last_cut: AtomicU64,
     /// How much may be logged after that before the next checkpoint is due.
     pub replayed_bytes: AtomicU64,
+    /// As in [`Backlog::most`](crate::engine::backlog::Backlog::most).
+    pub most_unmerged: AtomicU64,
     pub retired: Mutex<Retired>,
     /// Shards whose space has yet to be freed. Each comes with the sequence number of the first tables that lack it. After a
     /// crash, ordinary compaction or the sweep gets to them.
@@ -96,6 +100,17 @@ pub struct Parts {
 }
 
 impl Parts {
+    /// The count that a group shares with some others of its partition.
+    pub fn replacements(&self, group: GroupId) -> &AtomicU32 {
+        let counts = &self.partitions[self.partition_of(group).index()].replacements;
+        &counts[usize::from(group.0[15]) % counts.len()]
+    }
+
+    /// Whether compaction is at work, and so far behind that checkpoints wait for it.
+    pub fn is_compaction_overdue(&self) -> bool {
+        self.engine.is_compacting() && self.engine.sizes().unmerged > self.most_unmerged.load(SeqCst)
+    }
+
     /// The store as of its last checkpoint, whose log has this `salt`. It changes no file.
     pub fn load(engine: Engine, segments: SegmentLog, salt: u64, options: &Options) -> Result<Parts> {
         let (format, limits, engine) = (Format::of(options), Limits::new(options), Arc::new(engine));
@@ -107,7 +122,8 @@ impl Parts {
             let memory =
                 Mutex::new(Memory::new(format.shards, tables.clone(), metadata, cache_bytes, windows));
             let (unlocked, unsynced_stamp, is_log_needed, forecasts) = Default::default();
-            PartitionState { memory, unlocked, unsynced_stamp, is_log_needed, forecasts }
+            let replacements = Default::default();
+            PartitionState { memory, unlocked, unsynced_stamp, is_log_needed, forecasts, replacements }
         };
         Ok(Parts {
             format,
@@ -120,6 +136,7 @@ impl Parts {
             checkpointing: Mutex::new(saved),
             last_cut: AtomicU64::default(),
             replayed_bytes: limits.replayed_bytes.into(),
+            most_unmerged: u64::MAX.into(),
             retired: Mutex::default(),
             forgotten: Mutex::default(),
             mended: Mutex::default(),

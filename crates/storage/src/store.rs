@@ -33,6 +33,17 @@ pub struct Store {
     cache: Arc<CacheBudget>,
 }
 
+/// See [`Store::is_confirmed`].
+pub(crate) fn is_confirmed(parts: &Parts, view: &View) -> Result<bool> {
+    let (group, state) = (view.group(), view.record().state);
+    let memory = parts.memory_of(group);
+    let (known, tables) = (memory.acceptor_state(group), memory.tables.clone());
+    drop(memory);
+    let confirmed = known.map_or_else(|| tables.within(Reach::Sweep).acceptor_state(group), Ok)?.confirmed;
+    Ok(state.head.applied == Slot(0)
+        || (confirmed.slot, confirmed.digest) == (state.head.applied, state.digest))
+}
+
 impl Store {
     /// Opens the store in `dir`, or makes an empty one, and returns what each partition has saved. After
     /// [`Error::Damaged`], call [`set_aside`](crate::set_aside) and open it again. A store in [`NOWHERE`](crate::NOWHERE) is
@@ -122,6 +133,12 @@ impl Store {
         listings::find(&self.parts, group, read)
     }
 
+    /// A number that changes when a group's rows are replaced, or a wrong index is dropped. Neither need change its digest, so
+    /// whoever keeps an answer must read this before the view, and compare it before each use. It never blocks.
+    pub fn replacements(&self, group: GroupId) -> u32 {
+        self.parts.replacements(group).load(SeqCst)
+    }
+
     /// Lets the store keep the answer that a read got from a view, if that is a query's and is still current.
     /// It never blocks.
     pub fn offer_listing(&self, view: &View, read: &Read, reply: &Reply) {
@@ -140,14 +157,7 @@ impl Store {
 
     /// Whether this disk knows that the very state in a view has been confirmed.
     pub fn is_confirmed(&self, view: &View) -> Result<bool> {
-        let (group, state) = (view.group(), view.record().state);
-        let memory = self.parts.memory_of(group);
-        let (known, tables) = (memory.acceptor_state(group), memory.tables.clone());
-        drop(memory);
-        let confirmed =
-            known.map_or_else(|| tables.within(Reach::Sweep).acceptor_state(group), Ok)?.confirmed;
-        Ok(state.head.applied == Slot(0)
-            || (confirmed.slot, confirmed.digest) == (state.head.applied, state.digest))
+        is_confirmed(&self.parts, view)
     }
 
     /// [`Disk::load`], with a choice of reach.
@@ -300,6 +310,12 @@ impl Store {
     pub fn folder_bytes(&self) -> u64 {
         let deleted = self.background.deleter.lock().held();
         deleted + self.parts.engine.folder.bytes()
+    }
+
+    /// The part of that which comes back by itself: the new tables of unfinished compactions, and the files that are being deleted.
+    pub fn passing_bytes(&self) -> u64 {
+        let deleted = self.background.deleter.lock().held();
+        deleted + self.parts.engine.unlisted_bytes()
     }
 
     /// What its parts take, on disk and in memory.

@@ -21,6 +21,8 @@
 //! | `meta`    | `left/`, group             | nothing: the group's acceptor state has a `decided`    |
 //! | `meta`    | `stopped/`, group          | `Stop`: why the group is not served                    |
 //! | `meta`    | `unfinished/`, group       | nothing: the group may have an intent or a record      |
+//! | `meta`    | `pending/`, group          | the row from which its global keys may not be listed   |
+//! | `meta`    | `listed/`, partition       | the highest version of a group that is not pending     |
 //! | `meta`    | `node/catalog`             | `Catalog`: the declared indexes                        |
 //! | `meta`    | `node/project indexes`     | `ProjectIndexes`: those of single projects             |
 //! | `meta`    | `node/sweep`               | which of those are built                               |
@@ -65,6 +67,8 @@ pub const LEFT_BEHIND: &[u8] = b"left/";
 pub const LOCAL: &[u8] = b"node/local/";
 pub const STOPPED: &[u8] = b"stopped/";
 pub const UNFINISHED: &[u8] = b"unfinished/";
+pub const PENDING: &[u8] = b"pending/";
+pub const LISTED_VERSION: &[u8] = b"listed/";
 
 pub const ACCEPTOR_TAG: u8 = 0;
 pub const HEAD_TAG: u8 = 1;
@@ -107,7 +111,7 @@ impl Format {
 }
 
 /// One of a group's two places for rows. A transfer fills the spare one, and then the two swap.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Generation(bool);
 
 impl Generation {
@@ -126,7 +130,7 @@ impl Generation {
 }
 
 /// What a group's rows are the result of, and where they are. The head comes first, because scans read only that.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct State {
     pub head: Head,
     /// A running hash of every entry applied so far, which outlives the trimming of the log.
@@ -255,7 +259,8 @@ pub fn field<const N: usize>(key: &[u8], offset: usize) -> Result<[u8; N]> {
 
 /// The digest of a log once this entry has been added to it.
 pub fn chain_entry(log_digest: u64, entry: &Entry) -> u64 {
-    chain(log_digest, &encode(entry))
+    let encoded = postcard::to_io(entry, Vec::with_capacity(entry.size() + 128));
+    chain(log_digest, &encoded.expect("a vector takes any value"))
 }
 
 /// Extends a running hash.

@@ -31,10 +31,11 @@ pub fn open<'a>(key: &[u8], sealed: &'a [u8]) -> Option<&'a [u8]> {
 pub fn twice<T: Hash>(mut make: impl FnMut() -> Result<T>) -> Result<T> {
     let mut last = None;
     for _ in 0..4 {
-        let made = make()?;
-        let hash = BuildHasherDefault::<Xxh3Default>::default().hash_one(&made);
+        let made = make();
+        let Ok(value) = &made else { return made };
+        let hash = BuildHasherDefault::<Xxh3Default>::default().hash_one(value);
         if last.replace(hash) == Some(hash) {
-            return Ok(made);
+            return made;
         }
     }
     Err(broken())
@@ -43,4 +44,23 @@ pub fn twice<T: Hash>(mut make: impl FnMut() -> Result<T>) -> Result<T> {
 /// The error for rows that have failed a check.
 pub fn broken() -> Error {
     Error::GroupDamaged("a row no longer matches its checksum, so this machine's memory may be faulty".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 6910. A hash that only adds and multiplies lets changes in the high bits of two numbers cancel out.
+    #[test]
+    fn no_two_flipped_bits_make_an_attempt_pass_for_a_sound_one() {
+        let sound = (7_u64, 0x9e37_79b9_7f4a_7c15_u64, 0_u64);
+        for (first, second) in (0..192).flat_map(|first| (0..first).map(move |second| (first, second))) {
+            let mut flips = [0_u64; 3];
+            [first, second].into_iter().for_each(|bit| flips[bit / 64] ^= 1 << (bit % 64));
+            let spoiled = (sound.0 ^ flips[0], sound.1 ^ flips[1], sound.2 ^ flips[2]);
+            let mut attempts = [sound, spoiled, sound, sound].into_iter();
+            let made = twice(|| Ok(attempts.next().unwrap()));
+            assert_eq!(made.unwrap(), sound, "bits {first} and {second}");
+        }
+    }
 }

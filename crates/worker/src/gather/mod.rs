@@ -1,14 +1,16 @@
 //! A node's part of a query without an ancestor, for some of its shards.
 //!
 //! 1. Each partition passes one barrier, or closes the query's time, and waits for the slots and intents that it then knows of and that write the query's kind (`current.rs`).
-//! 2. The node takes a snapshot of that kind, and searches it in the background (`search.rs`), led by indexes (`indexes.rs`) and the roster (`roster.rs`).
+//! 2. The node takes a snapshot of that kind, and searches it in the background (`search.rs`), led by indexes on the disk (`declared.rs`) or in memory (`indexes.rs`), and the roster (`roster.rs`).
 //! 3. It waits until all states are confirmed on which the answer rests, also those that have no results.
 //! 4. If more batches may follow, it keeps the snapshot, by which the next batch tells what has changed (`sessions.rs`).
 //!
 //! For each group that is a current read behind a barrier. A shard with a group for which it cannot be one is *declined*.
 
 mod allowance;
+mod changes;
 mod current;
+mod declared;
 mod guard;
 mod indexes;
 mod roster;
@@ -29,6 +31,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AttemptError, Worker};
 use allowance::Allowance;
+pub use changes::{Changes, ChangesRequest};
 use current::{Declining, Knowledge, deletions};
 use indexes::Indexes;
 use roster::Roster;
@@ -104,18 +107,19 @@ pub enum Gathering {
     Continued(Covered, Period, Straddle),
 }
 
-/// What a node keeps for queries without an ancestor.
+/// What a node keeps for queries without an ancestor, and for feeds.
 pub(crate) struct Gatherer {
     roster: Roster,
     indexes: Indexes,
     sessions: Sessions,
     guards: Sessions,
+    ledger: changes::Ledger,
 }
 
 impl Gatherer {
     pub(crate) fn new(memory: quorate_admission::Memory) -> Gatherer {
-        let (roster, sessions, guards) = Default::default();
-        Gatherer { roster, indexes: Indexes::new(memory), sessions, guards }
+        let (roster, sessions, guards, ledger) = Default::default();
+        Gatherer { roster, indexes: Indexes::new(memory), sessions, guards, ledger }
     }
 }
 
@@ -126,8 +130,9 @@ pub(crate) fn expire(shared: &crate::shared::Shared, now: Instant) {
     let guarded = shared.gatherer.guards.greatest_age(now);
     shared.store.keep_log_to_retrace(guarded.map_or(Duration::ZERO, |age| age + VOTED_WITHIN));
     let unused = (shared.gatherer.indexes.expire(now), shared.gatherer.roster.expire(now));
-    if !unused.0.is_empty() || unused.1.is_some() {
-        shared.pools.expensive.spawn(move || drop(unused));
+    let ledger = shared.gatherer.ledger.expire(now);
+    if !unused.0.is_empty() || unused.1.is_some() || ledger.is_some() {
+        shared.pools.expensive.spawn(move || drop((unused, ledger)));
     }
 }
 
