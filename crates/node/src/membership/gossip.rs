@@ -100,11 +100,14 @@ impl Membership {
                 continue;
             }
             let map = self.map();
-            let neighbours = Vec::from_iter(self.neighbours(&map).await);
+            // Listing them asks every worker, and one that is stuck must not stop the commits of the others.
+            let neighbours = tokio::time::timeout(GOSSIP_EVERY / 4, self.neighbours(&map)).await;
+            let neighbours =
+                neighbours.ok().filter(|_| age < NEWS_IS_LATE + GOSSIP_EVERY).map(Vec::from_iter);
             for region in self.node.quorum().others(home) {
-                let candidates = match age < NEWS_IS_LATE + GOSSIP_EVERY {
-                    true => Vec::from_iter(neighbours.iter().copied().filter(|it| it.region == region)),
-                    false => active(&map, region),
+                let candidates = match &neighbours {
+                    Some(known) => Vec::from_iter(known.iter().copied().filter(|it| it.region == region)),
+                    None => active(&map, region),
                 };
                 let (node, peer) = (self.clone(), candidates.into_iter().choose(&mut rand::rng()));
                 tokio::spawn(async move { node.exchange_news(peer?).await });
