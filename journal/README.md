@@ -247,6 +247,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A load generator with an HTTP/2 client of its own](testing/a-cheaper-load-generator.md). Why the load generator has an HTTP/2 client of its own, and what that saves.
 - [A load generator that can be believed](testing/a-load-generator-that-can-be-believed.md). Pacing, checking every answer, and how it misled us.
 - [A quick loop](testing/a-quick-loop.md). Why the tests run under nextest, and why some keep their data in memory.
+- [A record of version 14](testing/a-record-of-version-14.md). An independent test added version 14's features to the recorder, and ran `ec1443c0` under faults. No run lost a write or had a wrong answer. Most runs failed for slow answers, on a machine with three to nine times more work than cores, so the promises about time are not shown.
 - [A review by applications](testing/a-review-by-applications.md). Other libraries' suites found no fault. Random orders of reads, and writers in the background, did.
 - [A rig in virtual time](testing/a-rig-in-virtual-time.md). The gateway's routing runs unchanged against 180 stand-in nodes, in one thread, and a seed replays exactly.
 - [Admission, credit and `top`](testing/admission-credit-and-top.md). An independent test read fair queueing, a gateway's credit and `quorate top`, tried the tokens, and judged the tests that had been changed.

@@ -63,4 +63,4 @@ A cut in the second after `cluster upgrade`, other than by the simulator's undat
 
 The recorder ran twice more on `bc589f9e`: with a majority that changes (289,495 calls, 139 faults), and through a rolling upgrade from `b299f29f` (307,538 calls, 94 faults). **Its unchanged judge failed both.**
 It takes a create time that differs from its version for a second delivery, and it does not know the version that an empty lock leaves. One current read also "fitted no state", and was not traced by hand.
-A judge that allows those two documented changes has none of these complaints, and leaves only known issues 135, 4602, 4604 and 5311. It cannot judge again the 25 complaints about posts in restored clusters, which are checked during the run and make the same comparison. Its patch is [beside this entry](the-judge-for-version-14.patch), and has caught the first 79 of 107 corruptions; the rest were not run.
+A judge that allows those two documented changes has none of these complaints, and leaves only known issues 135, 4602, 4604 and 5311. It cannot judge again the 25 complaints about posts in restored clusters, which are checked during the run and make the same comparison. It caught the first 79 of 107 corruptions; the rest were not run. [A later test](a-record-of-version-14.md) has checked and replaced it.
