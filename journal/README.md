@@ -240,7 +240,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [What the first fixes of version 14 cost](speed/what-the-first-fixes-of-version-14-cost.md). Mail shows no cost, `verify` takes 1.8 times as long, and some queries take 65 ms more during an outage.
 - [What virtual machines charge for](speed/what-virtual-machines-charge-for.md). Why the same load costs more on them.
 - [Where the CPU goes, and what did not help](speed/where-the-cpu-goes.md). A flat profile, and what did not help.
-- [Where the time goes](speed/where-the-time-goes.md). The main job on real machines, beside the least that they could need.
+- [Where the time goes](speed/where-the-time-goes.md). At full size, the peak was carried for five minutes only when each user kept to one gateway. It took eight times the least CPU, and a dark region still failed millions of operations.
 - [Workers that share nothing, and how long they rest](speed/workers.md). One thread for each core, and why a worker rests between turns.
 
 ## Testing and measuring

@@ -828,3 +828,4 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 6890: a version of zero skips a mutation](bug-6890-a-version-of-zero-skips-a-mutation.md)
 - [Bug 6910: two flipped bits can pass the comparison of two packings](bug-6910-two-flipped-bits-pass-a-quick-hash.md)
 - [Bug 6911: a kept answer outlives a repair that leaves the digest as it is](bug-6911-a-kept-answer-outlives-a-repair.md)
+- [Bug 6930: a large cluster stays collapsed](bug-6930-a-large-cluster-stays-collapsed.md)

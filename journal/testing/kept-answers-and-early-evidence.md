@@ -27,7 +27,7 @@
 
 - `View::new` checks a cached record once. The second check followed at once on the same bytes, and whoever gives out rows checks again afterwards.
 - `summary_beside` skips a comparison only if both heads begin with the same encoded list, whose end the encoding fixes.
-- **Stamping now depends on every worker.** Both loops of gossip first ask all workers for their peers. So one worker that stands still for about four seconds would hold up the commits of the others, where it took thirty before. The demo has no fault for one thread.
+- **Stamping now depends on every worker.** Both loops of gossip first ask all workers for their peers. So one worker that stands still for about four seconds would hold up the commits of the others, where it took thirty before. The demo has no fault for one thread. The loop that seeks news has since stopped waiting for the workers, which no test covers.
 - A dead neighbour can leave a node uninformed for up to a second between two rounds of gossip. A commit waits for two, so it is late and not refused.
 - The other edited tests are as strict as before. The read in `a_node_that_cannot_keep_up_stands_aside` has the same value sooner. The old script of bug 6102 still gives the same write and read, and differs only in that the far region is no longer well, which has a script of its own.
 
