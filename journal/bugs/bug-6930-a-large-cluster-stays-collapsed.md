@@ -4,7 +4,7 @@
 
 **Found by** [the peak on 250 machines](../speed/where-the-time-goes.md#the-fixed-workload-missed).
 
-**What happened.** All 150 nodes had just been restarted, and got half of the peak for 20 s and then all of it. They carried the half. Within 20 s of the whole they were collapsed, and stayed so until the load was stopped 100 s later. The same nodes then did 226,000 writes a second when the load rose over two minutes.
+**What happened.** All 150 nodes had just been restarted, and got half of the peak for 20 s and then all of it. They carried the half. Within 30 s of the whole they were collapsed, and stayed so until the load was stopped 100 s later. The same nodes then did 226,000 writes a second when the load rose over two minutes.
 
 **What one node showed,** over five seconds of the collapse:
 
@@ -13,7 +13,7 @@
 | Replicas with a lease | None |
 | Reads a second with a lease, and with a barrier | 7 and 10,576 |
 | Takeovers, empty entries and proposals a second | 757, 243 and 297 |
-| Calls a second that met their deadline, or were cancelled | 4,371 |
+| Calls a second that ran out of time, or were cancelled | 4,371 |
 | Its workers | 36 to 42% busy |
 | The one thread of the machine's tunnel | 93% busy |
 

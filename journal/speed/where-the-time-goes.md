@@ -67,7 +67,7 @@ The users were preloaded without the regions' distances. Those were then set, an
 | Servers' whole machines | 560 | 433 | 387 | 374 | 385 |
 
 Up to 85%, nearly all failures were at a few generators' machines that had lost over half of their time to other tenants. At 100% the servers refused calls everywhere. Its read-back, of one user in 2,000, did not finish, because a transaction of it was aborted.
-[The first peak](the-peak.md) did better than this with 180 servers, on hosts that took less.
+[The first peak](the-peak.md) did better than this with 180 servers. No run compares the two versions on the same machines.
 
 ### With the published map
 
