@@ -219,6 +219,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Requests and entities are checked without being decoded](speed/requests-are-not-decoded.md). Checking and editing protobuf in its encoded form, with a quarter of the allocations.
 - [Results at 00a692ba, beside c64d4c4, etcd and MongoDB](speed/results-at-00a692ba.md). Three alternating rounds of plain release builds.
 - [Results at 1380228e, beside older versions, MongoDB and etcd](speed/results-at-1380228e.md). The runs behind the manual's one table.
+- [Results at `158d1128`](speed/results-at-158d1128.md). An independent test compared version 14's code with `b299f29f` on a quiet machine. Hot groups, cuts, declared indexes and the feed meet most of their targets. Heavy overload, reboots at high load and a slow region do not.
 - [Results up to `c64d4c4`](speed/results-up-to-c64d4c4.md). Every benchmark run from the baseline to that commit, with its misses.
 - [Results with gateways, beside c64d4c4](speed/results-with-gateways.md). Latency under rising load, and part of a comparison with other stores.
 - [The build for releases](speed/the-build-for-releases.md). Link-time optimization and a profile, which help where no one function is hot.
