@@ -33,7 +33,7 @@ No answer was wrong in any run that ended, and every read-back passed.
 All commits were built with `cargo build --release`, and ran in turn without a warm-up. The machine had 32 virtual AMD EPYC cores and nothing else to do. Four clusters ran side by side on eight cores each, with their data in memory and without TLS.
 The newest generator made the load for all of them, except in imports and preloads, where each commit ran its own. Figures are in the order of the runs, and times are in ms.
 
-There were two sessions, each on a fresh machine. The first measured `c4c34f17`. The second measured `158d1128`, which adds zstd's level 1, a wider window for the preload and some fixes.
+There were two series, each on a fresh machine. The first measured `c4c34f17`. The second measured `158d1128`, which adds zstd's level 1, a wider window for the preload and some fixes.
 The second ran out of time in its last run, so four of its trials have two runs. The host took under 0.2% of the cores' time, except where a table says otherwise.
 
 [The earlier test](overload-at-a621a51b.md) describes the scripts and their layouts. Loads near saturation had 60,000 users, which is fewer than 240 for each write a second. A failed *call* is an error other than `ABORTED`, and a failed *operation* was retried for 10 s in vain.
@@ -52,7 +52,7 @@ This is `scripts/thread_costs.py 2145:17160`, in µs for nodes and gateways toge
 
 So `c4c34f17` costs 5% more than `b299f29f`. Compaction takes 16 µs more, and workers and gateways give half of that back.
 
-The second session repeated this. **Its comparison is not clean:** the runs of `b299f29f` had busier neighbours, and the host took 0.6% and 0.9% of the time in their first and third.
+The second series repeated this. **Its comparison is not clean:** the runs of `b299f29f` had busier neighbours, and the host took 0.6% and 0.9% of the time in their first and third.
 
 | | `b299f29f` | `158d1128` |
 |---|---|---|
@@ -61,7 +61,7 @@ The second session repeated this. **Its comparison is not clean:** the runs of `
 | Gateways | 51; 50; 56 | 43; 42; 42 |
 | Compaction | 14; 12; 17 | 25; 22; 24 |
 
-The fair reading is that `158d1128` costs about what `b299f29f` did in the first session.
+The fair reading is that `158d1128` costs about what `b299f29f` did in the first series.
 
 ## Saturation
 

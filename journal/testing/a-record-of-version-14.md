@@ -56,3 +56,8 @@ The first `swaps` and `upgrade`, `calm` and `moves` had also failed for `ABORTED
 ## Not tried
 
 A repair of a diverged copy beneath a kept answer; the feed with `--part` or `--kind`, or after a salvage; an early expiry by less than 41 s in `swaps`, whose clocks are all stepped by that much; and the kinds `clocks`, `secure`, `cramped` and `leases`. Few pairs of commits through one gateway met the conditions of their check: at most ten in a run.
+
+## On the last code
+
+`158d1128` ran on a quiet machine, with the same recorder and judge. `swaps` made 289,117 calls under 142 faults, and `upgrade` made 308,755 under 103, with a rolling upgrade from `b299f29f`.
+Both showed only known issues: 135, 4602, 4604 and 5231. The promises about time held there too.
