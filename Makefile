@@ -55,6 +55,7 @@ soak: setup-test ## long runs, which take about an hour
 	$(IN_TURN) test-floods test-planted-bugs dist check CHECK="--length 15m"
 	tests/packages
 	cargo test $(PRODUCT) --test cluster -- --ignored twenty_thousand
+	$(IN_MEMORY) cargo test $(PRODUCT) --test backup -- --ignored a_weeks_backup
 	@# Four times as many tests at once as the cores can carry.
 	cargo nextest run $(PRODUCT) --test cluster --test api --test-threads $$((4 * $$(nproc)))
 
