@@ -97,6 +97,8 @@ UNTYPED := ^tests/|^scripts/(tabulate-runs|fleet/(__main__|generator|meter|node|
 lint-scripts: setup-lint
 	shellcheck $$(git grep -lE '^#!/(usr/)?bin/(env )?(ba)?sh' -- $(LAX_SHELL:%=':!%'))
 	shellcheck --severity warning --exclude SC2155 $(LAX_SHELL)
+	@# The Dockerfile's build sees only the files that .dockerignore names.
+	! $(MAKE) --dry-run fast | grep -o '^scripts/[^ ]*' | sed 's/^/!/' | grep -vxFf .dockerignore
 	$(LINTERS)/ruff check
 	$(LINTERS)/mypy --strict --allow-untyped-calls --cache-dir target/mypy --follow-imports silent --ignore-missing-imports \
 		$$(git ls-files '*.py' | grep -vE '$(UNTYPED)')
@@ -182,6 +184,10 @@ fuzz: ## not part of CI; needs cargo-fuzz and a nightly compiler (fuzz/README.md
 	for target in $(basename $(notdir $(wildcard fuzz/fuzz_targets/*.rs))); do \
 		cargo +nightly fuzz run -s none -a $$target -- -max_total_time=$(FUZZ_SECONDS) -len_control=0 -timeout=20 || exit; \
 	done
+
+.PHONY: test-upgrade
+test-upgrade: build checker ## upgrade a cluster of the last release under load; name its binary as OLD=PATH
+	tests/upgrade.py $(OLD)
 
 .PHONY: compare
 compare: fast ## this commit beside other stores: 90 minutes, as root (compare/README.md)

@@ -17,6 +17,7 @@ import (
 
 	"quorate/check/demo"
 	"quorate/check/drill"
+	"quorate/check/history"
 	"quorate/check/hostile"
 )
 
@@ -43,6 +44,7 @@ type options struct {
 	drills  int
 
 	endpoints, gateways, survivors string
+	ca                             string
 	judge                          string
 }
 
@@ -76,6 +78,7 @@ func parseFlags() options {
 	flag.DurationVar(&o.calm, "calm", 15*time.Second, "how long the demo is left without faults, before every sixth round; no ordinary request may fail then")
 	flag.StringVar(&o.endpoints, "endpoints", "", "examine this cluster instead of a demo, and leave the faults to you: `REGION=HOST:PORT,...`")
 	flag.StringVar(&o.gateways, "gateways", "", "with --endpoints, gateways of that cluster, which must keep their commit lists: `REGION=HOST:PORT,...`")
+	flag.StringVar(&o.ca, "ca", "", "with --endpoints, use TLS and trust the authority in this `PEM` file. The nodes are shown $QUORATE_TOKEN")
 	flag.StringVar(&o.survivors, "survivors", "", "with --endpoints, the `REGION,...` that must answer the final audit (default all)")
 	flag.StringVar(&o.judge, "judge", "", "only judge the history in this `FILE`")
 	flag.IntVar(&o.drills, "drills", 0, "only play each drill so many times, on a demo of its own")
@@ -102,6 +105,9 @@ func main() {
 		err = inFolder(o, func(r run) error { return r.examineEndpoints(ctx) })
 	default:
 		err = inFolder(o, func(r run) error { return r.examineDemo(ctx) })
+	}
+	if o.drills == 0 {
+		fmt.Println(history.Pardons())
 	}
 	if err != nil {
 		fmt.Println("FAILED:", err)

@@ -63,6 +63,15 @@ func (r run) examineEndpoints(ctx context.Context) error {
 	if err := errors.Join(err, gatewaysErr); err != nil {
 		return err
 	}
+	if r.ca != "" {
+		trust, err := demo.Trust(r.ca)
+		if err != nil {
+			return err
+		}
+		token := os.Getenv("QUORATE_TOKEN")
+		client.Secure(trust, token)
+		demo.AskSecurely(trust, token)
+	}
 	nodes = append(nodes, gateways...)
 	var regions []string
 	for _, node := range nodes {
@@ -148,6 +157,9 @@ func (r run) examineDemo(ctx context.Context) error {
 	clients, err := r.connect(storms.Nodes())
 	if err != nil {
 		return err
+	}
+	if history.Offset != 0 && !slices.ContainsFunc(r.demoFlags, func(flag string) bool { return strings.HasPrefix(flag, "--restore-from") }) {
+		return fmt.Errorf("in a new cluster, versions are %d microseconds ahead of their times", history.Offset)
 	}
 	storms.Indexes = indexes
 	storms.NodesChanged = clients.use

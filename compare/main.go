@@ -21,7 +21,7 @@ import (
 
 const usage = `usage:
   compare measure etcd|cassandra|mongodb|mongodb-one-set FOLDER    FOLDER is what install.sh filled
-  compare measure quorate|c64d4c4|5637b1b BINARY                   a build of Quorate
+  compare measure quorate|b299f29f|5637b1b BINARY                  a build of Quorate
   compare table RESULTS
   compare plot RESULTS
 Names of steps, such as write_most, may follow a measure, which then takes only those.`
@@ -57,8 +57,6 @@ func measure(ctx context.Context, name, path string, only []string) error {
 	}
 	system, s := launch.Quorate(path), suite{open: backend.OpenDatastore, stages: everything}
 	switch name {
-	case "c64d4c4":
-		system = launch.QuorateWithoutGateways(path)
 	case "5637b1b":
 		system = launch.FirstQuorate(path)
 	case "mongodb":

@@ -12,7 +12,7 @@ part() {
     shift
     case $store in
     quorate) path=${QUORATE:-$here/../target/fast/quorate} ;;
-    5637b1b | c64d4c4)
+    5637b1b | b299f29f)
         path=$cache/$store/target/release/quorate
         if [[ ! -x $path ]]; then
             mkdir -p "$cache/$store"
@@ -38,7 +38,7 @@ case ${1:-all} in
 part | report) "$@" ;;
 all)
     for _ in $(seq "${ROUNDS:-3}"); do
-        for store in ${STORES:-etcd mongodb mongodb-one-set cassandra 5637b1b c64d4c4 quorate}; do
+        for store in ${STORES:-etcd mongodb mongodb-one-set cassandra 5637b1b b299f29f quorate}; do
             part "$store"
         done
     done >"$cache/runs.jsonl"

@@ -1,4 +1,4 @@
-# Prometheus alert rules. docs/operations.md says what to do about each.
+# Prometheus alert rules. docs/monitoring.md says what to do about each.
 #
 # They suppose a job named "quorate" that scrapes every node each 15 s or sooner, and gives each
 # target a `region` label.

@@ -39,10 +39,12 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A penalty that never ended](protocol/a-penalty-that-never-ended.md). A healthy reader that never got its lease back.
 - [A reserve for times that are closed early](protocol/a-reserve-for-early-times.md)
 - [A stand-in keeps nothing](protocol/a-stand-in-keeps-nothing.md). A write counts for its client's region, whichever region serves it.
+- [A turn for a distant client](protocol/a-turn-for-a-distant-client.md). Beside a slow region, most turns ran out before their clients could commit. A turn now lasts longer by the way to its client.
 - [An offset between versions and the time](protocol/an-offset-for-versions.md)
 - [Closed times as built](protocol/closed-times-as-built.md). The rule that came of the design and its review, and where it differs from both.
 - [Closed times](protocol/closed-times.md). A design for versions that follow the serial order, and for times that are read only once they are closed.
 - [Catching up without hurting clients](protocol/coming-back.md). Catching up millions of groups without hurting clients.
+- [Cursors outlast a reboot](protocol/cursors-outlast-a-reboot.md). Listing only the changed groups after a reboot took nineteen twentieths off the lists. It failed no fewer operations, and was hard to test, so it was taken out.
 - [Cuts at closed times](protocol/cuts-at-closed-times.md). How reads, commits and exports use closed times, and what that costs.
 - [A vote forecasts its digest](protocol/forecasts.md). How the votes that choose a slot came to confirm it too, with each entry executed once.
 - [What keeps a hot group from collapsing](protocol/hot-groups.md). What one proposer, batches and many slots in flight are each worth.
@@ -144,6 +146,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Rules for room](storage/rules-for-room.md). Each node records in the map how full its disk is. A shard refuses commits that add data once its replicas with room are no majority.
 - [Sizes by sampling](storage/sizes-by-sampling.md). Nodes count each project's groups and read a random sample of them. So statistics cost a write nothing, and their work does not grow with a node's bytes.
 - [The storage engine, and what its settings are worth](storage/storage-engine.md). Why RocksDB, and how little its settings are worth.
+- [Stores of twenty and thirty gigabytes](storage/stores-of-twenty-and-thirty-gigabytes.md). A store of 20 GB converted under kills, and pages over twenty million entities were nearly as quick as over two. A store of 30 GB peaked at 1.34 times its size while its mail was replaced, where the aim is 1.3.
 - [The backup's secrets](storage/the-backups-secrets.md). Each node has the key and the credentials in files of its own. The map has only the URL and the key's fingerprint.
 - [The cache gives way](storage/the-cache-gives-way.md). Half of an overloaded node's memory was the allocator's, so the node now watches what it really takes.
 - [The level of zstd](storage/the-level-of-zstd.md). The last level is packed with zstd's level 1, and not 3.
@@ -157,6 +160,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 ## The network and the client port
 
 - [A paused task holds nothing that is shared](network/a-paused-task-holds-nothing-shared.md). Slowing a hostile connection also slowed whoever waited for what it held.
+- [A queue that many share](network/a-queue-that-many-share.md). Each gateway took the queue that all had built for a longer path, and made room for it. Capping that ended the collapse in the rig. Seven rules about health and leases gained nothing beside it.
 - [A share of the groups](network/a-share-of-the-groups.md). Why a rolling reboot failed users at 70% of saturation, although it had passed at 600 writes a second.
 - [A sick node, and an overloaded cluster](network/a-sick-node-and-an-overloaded-cluster.md). Work leaves a node that cannot keep up, but only for nodes that have room.
 - [A stamp needs a majority of the clocks](network/a-stamp-needs-a-majority.md). One fast clock closed a group for a year.
@@ -204,6 +208,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Fifteen servers](speed/fifteen-servers.md). A twelfth of the peak, with its faults.
 - [Finding the cause of slow calls](speed/finding-the-cause-of-slow-calls.md). A trace that follows each call, and a ledger of fixed size, in place of labels on metrics.
 - [Five servers through gateways](speed/five-servers-through-gateways.md). What limits five real machines, now that one machine carries 7,000 writes a second?
+- [Google's client beside a starved gateway](speed/googles-client-beside-a-starved-gateway.md). Google's Go client lost no call at a gateway that had too little CPU, while the heavy client beside it lost thousands of operations.
 - [Large commits, long queries and HTTP/1.1, beside c64d4c4](speed/large-calls-and-http-1.md). Whether rebuilding the ordinary calls had slowed the others.
 - [Large requests give way, before they are read](speed/large-requests-give-way.md). A flood of megabytes took small writes down with it.
 - [Many partitions](speed/many-partitions.md). Why three nodes a region with eight partitions cost twice as much, and two designs that did not help.
@@ -220,9 +225,12 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Results at 00a692ba, beside c64d4c4, etcd and MongoDB](speed/results-at-00a692ba.md). Three alternating rounds of plain release builds.
 - [Results at 1380228e, beside older versions, MongoDB and etcd](speed/results-at-1380228e.md). The runs behind the manual's one table.
 - [Results at `158d1128`](speed/results-at-158d1128.md). An independent test compared version 14's code with `b299f29f` on a quiet machine. Hot groups, cuts, declared indexes and the feed meet most of their targets. Heavy overload, reboots at high load and a slow region do not.
+- [Results of version 14](speed/results-of-version-14.md). The runs behind the manual's table. Version 14 serves 1.4 times the reads of the last release, and no more writes. Most targets for faults under heavy load are still missed.
 - [Results up to `c64d4c4`](speed/results-up-to-c64d4c4.md). Every benchmark run from the baseline to that commit, with its misses.
 - [Results with gateways, beside c64d4c4](speed/results-with-gateways.md). Latency under rising load, and part of a comparison with other stores.
 - [The build for releases](speed/the-build-for-releases.md). Link-time optimization and a profile, which help where no one function is hot.
+- [The figures of earlier releases](speed/the-figures-of-earlier-releases.md). The manual's tables of figures and verdicts up to version 13, as they stood when today's took their place.
+- [The mends on real machines](speed/the-mends-on-real-machines.md). At the peak's load for each machine, the mends of overload failed fewer operations in two pairs of runs and more in the third. The peak would still not fit, so it was not run again. A region returned to four million stale groups with few failures, and then hardly caught up.
 - [The node that outgrew its memory](speed/the-node-that-outgrew-its-memory.md). Why an overloaded node was killed at 1,400 MiB.
 - [The peak](speed/the-peak.md). 250,000 writes and 2 million reads a second, for 60 million users.
 - [The protocol's CPU](speed/the-protocols-cpu.md). Half the instructions for a vote and a read, and fewer pings when idle.
@@ -246,18 +254,21 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 
 ## Testing and measuring
 
+- [A blind search for slow calls](testing/a-blind-search-for-slow-calls.md). An independent test was told only that calls were slow in four clusters. The first `quorate top` named the cause in each.
 - [A load generator with an HTTP/2 client of its own](testing/a-cheaper-load-generator.md). Why the load generator has an HTTP/2 client of its own, and what that saves.
 - [A load generator that can be believed](testing/a-load-generator-that-can-be-believed.md). Pacing, checking every answer, and how it misled us.
+- [A manual for strangers](testing/a-manual-for-strangers.md). The pages for application writers had become too compressed to follow. They were rewritten in whole sentences, and grew. Only the README got shorter.
 - [A quick loop](testing/a-quick-loop.md). Why the tests run under nextest, and why some keep their data in memory.
 - [A record of version 14](testing/a-record-of-version-14.md). An independent test added version 14's features to the recorder, and ran `ec1443c0` under faults. No run lost a write or had a wrong answer. Most runs failed for slow answers, on a machine with three to nine times more work than cores, so the promises about time are not shown.
 - [A review by applications](testing/a-review-by-applications.md). Other libraries' suites found no fault. Random orders of reads, and writers in the background, did.
 - [A rig in virtual time](testing/a-rig-in-virtual-time.md). The gateway's routing runs unchanged against 180 stand-in nodes, in one thread, and a seed replays exactly.
 - [Admission, credit and `top`](testing/admission-credit-and-top.md). An independent test read fair queueing, a gateway's credit and `quorate top`, tried the tokens, and judged the tests that had been changed.
+- [An independent reader](testing/an-independent-reader.md). A reader who had never seen the code followed the manual, and carried out most of its recovery procedures. No data was lost and no answer was wrong. One procedure could not be finished as written, and one did not do what its page says.
 - [An independent record of closed times](testing/an-independent-record-of-closed-times.md)
 - [An independent record of the first fixes](testing/an-independent-record-of-the-first-fixes.md)
 - [An independent record of version 12](testing/an-independent-record-of-version-12.md)
 - [An operator's review: the guides from a fresh clone, and inputs that nobody had tuned to](testing/an-operators-review.md). Damaged files gave no wrong answer. The worst of the nine bugs came from doing two things in a row, such as a backup after a rollback.
-- [Which known issues are bugs, and which are limits](testing/bugs-and-limits.md). Of 35 numbers that still lose data, give a wrong answer or weaken security, 22 pass the tests for a limit, and 13 stay open bugs. Two new numbers are open too. Calling something a limit fixes nothing.
+- [Which known issues are bugs, and which are limits](testing/bugs-and-limits.md). Of the 41 numbers that lost data, gave a wrong answer or weakened security in `b299f29f`, four are fixed, one has ended with a removal, one was reworded, 22 pass the tests for a limit, and 13 stay open bugs. Three new numbers are open too. Calling something a limit fixes nothing.
 - [Bugs found by reading the glue](testing/bugs-found-by-review.md). What reading found: all of it about sizes.
 - [The review of the bugs that may have no fix](testing/bugs-that-may-have-no-fix.md)
 - [Bugs that the simulator found](testing/bugs-the-simulator-found.md). And one that it missed.
@@ -283,14 +294,18 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Making the simulator bite](testing/making-the-simulator-bite.md). Switching off each safety rule, to see if a seed fails.
 - [Measuring without flattering the store](testing/measuring-what-flatters-a-store.md). Full mailboxes beyond memory, two commits under one generator, and a first attempt at a cheap generator.
 - [Memory at ten times the load](testing/memory-at-ten-times-the-load.md). The cases that had exhausted a node's memory stay bounded at ten times their size.
+- [Notices, strays and waiting calls](testing/notices-strays-and-waiting-calls.md)
 - [An independent test of the next number and of chains](testing/numbers-and-chains.md). What it tried against [the next number](../transactions/the-next-number.md), [a region's turn](../transactions/a-turn-goes-to-a-whole-region.md), the query in five rounds and bug 5955.
+- [Old bugs and changed judges, checked once more](testing/old-bugs-and-changed-judges.md). An independent test ran 112 scripts of earlier bugs against `8ca22a63`. No fixed bug is back, and two scripts show bugs that are listed as open. Six open bugs got a test that is expected to fail. Of five changes to judges and tests, two were too loose and were tightened.
 - [What Quorate promised at `ebd6ebc`](testing/promises-and-verdicts.md). Each promise of that commit, with an independent verdict.
+- [Reading the short lists](testing/reading-the-short-lists.md). An independent test of the cursors that outlast a reboot found one hole, and showed that ordinary random runs are blind there.
 - [Runs of the check up to `ebd6ebc`](testing/runs-of-the-check.md). Seeds, faults and failures, on one machine and on real ones.
 - [Suspicions about the store](testing/suspicions-about-the-store.md). The verdict on each suspicion about bad blocks and the store, and attempts to break six fixes.
 - [Suspicions about waiting and memory](testing/suspicions-about-waiting-and-memory.md). What became of the suspicions that reviews of the protocol and the workers left.
 - [Tests that were loosened, and tests that fail on a busy machine](testing/tests-that-were-loosened.md). What became of each test that was loosened after a failure, and why some fail on a busy machine.
 - [The backlog and a full disk](testing/the-backlog-and-a-full-disk.md). An independent test of [the bound on the backlog](../storage/a-bound-on-the-backlog.md), the fix of bug 5880 and the conversion's small steps. It found no lost data.
 - [Testing the census, and the third fixes of version 13](testing/the-census-and-the-third-fixes.md). What independent tests found, what they did not reach, and the runs that failed.
+- [The checks before version 14 was frozen](testing/the-checks-before-version-14-was-frozen.md). The check now counts its excuses, version 14 has fixtures, a cluster of the real `b299f29f` was upgraded and restored, and four new fuzzers found nothing. The Dockerfile could not have been built, and a seed of bug 3064 failed on starved cores.
 - [The console's test of catching up](testing/the-consoles-test-of-catching-up.md). A darkness of under three seconds leaves nothing to catch up on, so the test now kills the dark region's node.
 - [The excuses of version 12](testing/the-excuses-of-version-12.md). A review of `729cc945` listed 19 places where the check or the simulator excused a fault, or a test was loosened, unsteady or never run. One is gone, seven are narrower, and eleven are still there.
 - [Testing the first fixes of version 13](testing/the-first-fixes-of-version-13.md). What independent tests found in each batch of fixes, and the runs that failed.
@@ -298,6 +313,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Testing the fourth fixes of version 13](testing/the-fourth-fixes-of-version-13.md). What independent tests found, what they did not reach, and the runs that failed.
 - [The last check of version 12](testing/the-last-check-of-version-12.md). Every run of the independent review from `bea1be27` to `52453a03`, and what it found. The last code did not pass.
 - [The last check of version 13](testing/the-last-check-of-version-13.md). Two long runs of `quorate-check` on the final code found no lost write or wrong answer, but both failed. Four rolling upgrades passed.
+- [The last check of version 14](testing/the-last-check-of-version-14.md). No run lost a write or gave a new wrong answer. But both seeds of bug 3064 failed twice on refused calls, and the recorder has one finding that is not traced.
 - [The last record](testing/the-last-record.md). Nine runs of `73561866` lost no acknowledged write or message, and had no stale current read. They found one new wrong answer, bug 5233. The verdicts rest on them.
 - [The new node on virtual machines](testing/the-new-node-on-virtual-machines.md). Why workers and the vote log saved no CPU there, and why catching up is slow.
 - [Testing the offset of versions, and four fixes](testing/the-offset-and-four-fixes.md). Restored clusters kept their promises. Three bugs and a gap in the documents concerned wrong clocks, and one test of the suite failed.

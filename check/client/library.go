@@ -39,19 +39,25 @@ func (n *Node) Put(library Library, op *history.Op, c *Commit, timeout time.Dura
 	list := n.Host.list()
 	op.Library, op.Call = library.Name, history.Now()
 	op.Answers = []history.Answer{n.commit(library, c, timeout)}
-	for len(op.Answers) < library.copies {
-		if last := op.Last(); !slices.Contains(library.resendOn, last.Code) || last.NoReply && !n.Host.Gateway {
-			return
-		}
+	sendCopy := func() bool {
 		time.Sleep(rand.N(200 * time.Millisecond))
 		if !n.Host.echoes.TryRLock() {
-			return
+			return false
 		}
+		defer n.Host.echoes.RUnlock()
 		hasList := n.Host.list() == list
 		if hasList {
 			op.Answers = append(op.Answers, n.commit(library, c, timeout))
 		}
-		if n.Host.echoes.RUnlock(); !hasList {
+		return hasList
+	}
+	for len(op.Answers) < library.copies {
+		last := op.Last()
+		if !slices.Contains(library.resendOn, last.Code) {
+			return
+		}
+		if last.NoReply && !n.Host.Gateway || !sendCopy() {
+			history.UnsentCopy.Use()
 			return
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"quorate/check/history"
 )
 
 // ErrGap says that a restore was refused because the backup lacks that time.
@@ -35,6 +37,7 @@ func (g Gaps) check(trims []period, slack time.Duration) error {
 		if !slices.ContainsFunc(trims, period{gap[0].Add(-slack), gap[1].Add(slack)}.overlaps) {
 			return fmt.Errorf("the backup has a needless gap between %v and %v", gap[0], gap[1])
 		}
+		history.BackupGap.Use()
 	}
 	return nil
 }

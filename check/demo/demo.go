@@ -220,7 +220,7 @@ func (n Node) awaitLog(text string, limit time.Duration) {
 
 var web = http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 
-// admin is how Get reaches a node. Storms.Secure changes it.
+// admin is how Get reaches a node. AskSecurely changes it.
 var admin = struct {
 	web           *http.Client
 	scheme, token string

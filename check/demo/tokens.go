@@ -90,15 +90,30 @@ type tokenChange struct {
 	Provisional *bool
 }
 
+// Trust returns a configuration that trusts the authority in a PEM file.
+func Trust(path string) (*tls.Config, error) {
+	authority, err := os.ReadFile(path)
+	trust := &tls.Config{RootCAs: x509.NewCertPool()}
+	if err == nil && !trust.RootCAs.AppendCertsFromPEM(authority) {
+		err = fmt.Errorf("%s has no certificate", path)
+	}
+	return trust, err
+}
+
+// AskSecurely makes Node.Get use TLS and show the token.
+func AskSecurely(trust *tls.Config, token string) {
+	admin.web = &http.Client{Timeout: 15 * time.Second, Transport: &http.Transport{TLSClientConfig: trust.Clone(), MaxIdleConnsPerHost: 8}}
+	admin.scheme, admin.token = "https", token
+}
+
 // Secure makes the admin token that the clients and the commands use from now on, so that the root
 // token can be revoked like any other. It returns the authority that clients must trust, and that token.
 func (s *Storms) Secure(ctx context.Context) (*tls.Config, string, error) {
-	authority, err := os.ReadFile(filepath.Join(s.demo.dir, "certs", "ca.pem"))
+	trust, err := Trust(filepath.Join(s.demo.dir, "certs", "ca.pem"))
 	if err != nil {
 		return nil, "", err
 	}
-	trust := &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "localhost"}
-	trust.RootCAs.AppendCertsFromPEM(authority)
+	trust.ServerName = "localhost"
 	tokenFile := filepath.Join(s.demo.dir, "root.token")
 	root, err := os.ReadFile(tokenFile)
 	if err != nil {
@@ -117,11 +132,8 @@ func (s *Storms) Secure(ctx context.Context) (*tls.Config, string, error) {
 	if err != nil {
 		return nil, "", err
 	}
-	s.tokens = &tokens{
-		web:   &http.Client{Timeout: 15 * time.Second, Transport: &http.Transport{TLSClientConfig: trust.Clone(), MaxIdleConnsPerHost: 8}},
-		valid: []*token{{secret: strings.TrimSpace(string(root))}},
-	}
-	admin.web, admin.scheme, admin.token = s.tokens.web, "https", own.Token
+	AskSecurely(trust, own.Token)
+	s.tokens = &tokens{web: admin.web, valid: []*token{{secret: strings.TrimSpace(string(root))}}}
 	go s.probe(ctx)
 	return trust, own.Token, s.reconcileTokens()
 }
@@ -208,14 +220,15 @@ func (s *Storms) revoke(via *member, victim *token) error {
 
 // hold sends all of a request but its last byte, and that byte once release is closed.
 func (s *Storms) hold(node Node, victim *token, kind use, release <-chan struct{}) {
-	var judged atomic.Bool
+	var isRevoked, isPardoned atomic.Bool
 	wait := readFunc(func([]byte) (int, error) {
 		<-release
-		judged.Store(victim.refused.Load() != nil && !s.mayHonourRevokedTokens(node))
+		isRevoked.Store(victim.refused.Load() != nil)
+		isPardoned.Store(s.mayHonourRevokedTokens(node))
 		return 0, io.EOF
 	})
-	if status, _ := s.tokens.show(node, victim, kind, wait); status == http.StatusOK && judged.Load() {
-		s.honoured(node, victim, kind, "was completed")
+	if status, _ := s.tokens.show(node, victim, kind, wait); status == http.StatusOK && isRevoked.Load() {
+		s.honoured(node, victim, kind, "was completed", isPardoned.Load())
 	}
 }
 
@@ -268,13 +281,13 @@ func (s *Storms) probe(ctx context.Context) {
 			if _, busy := waiting.LoadOrStore(key, true); !busy {
 				go func() {
 					defer waiting.Delete(key)
-					judged := !s.mayHonourRevokedTokens(node)
+					isPardoned := s.mayHonourRevokedTokens(node)
 					status, err := s.tokens.show(node, victim, kind, http.NoBody)
 					if err == nil {
 						s.tokens.shown.Add(1)
 					}
-					if status == http.StatusOK && judged {
-						s.honoured(node, victim, kind, "began")
+					if status == http.StatusOK {
+						s.honoured(node, victim, kind, "began", isPardoned)
 					}
 				}()
 			}
@@ -282,7 +295,11 @@ func (s *Storms) probe(ctx context.Context) {
 	}
 }
 
-func (s *Storms) honoured(node Node, victim *token, kind use, how string) {
+func (s *Storms) honoured(node Node, victim *token, kind use, how string, isPardoned bool) {
+	if isPardoned {
+		history.StaleTokens.Use()
+		return
+	}
 	s.fail(fmt.Errorf("BROKEN: a revoked token is never honoured again\nAt %s, %s served %s that %s after the revocation of %s was confirmed at %s",
 		history.Clock(history.Now()), node.Name, kind, how, victim, history.Clock(*victim.refused.Load())))
 }

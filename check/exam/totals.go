@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"quorate/check/history"
+	"quorate/check/judge"
 )
 
 // Totals count what has been judged.
@@ -39,6 +40,7 @@ func (t Totals) String() string {
 func (t *Totals) Add(ops []*history.Op) {
 	t.Groups++
 	t.addSpanning(ops)
+	judge.CountPardons(ops)
 	for _, op := range ops {
 		if op.ReadTime != 0 && op.Success() != nil {
 			t.Past++

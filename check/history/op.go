@@ -106,7 +106,7 @@ type Answer struct {
 	Stranger bool `json:"stranger,omitempty"`
 	// Rollback marks the reply to a Rollback of the write's transaction.
 	Rollback bool `json:"rollback,omitempty"`
-	// Provisional marks such a reply of a gateway that reads provisionally. It is ABORTED if the reads do not hold.
+	// Provisional marks such a reply of the gateway at which the transaction reads provisionally. It is ABORTED if the reads do not hold.
 	Provisional bool `json:"provisional,omitempty"`
 	// NoReply marks an error that the client itself has made of a time-out or a broken connection, and that no node has sent.
 	NoReply bool `json:"no_reply,omitempty"`

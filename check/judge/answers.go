@@ -56,46 +56,64 @@ func checkRetryable(op *history.Op) *Violation {
 
 var saysInDoubt = regexp.MustCompile("may apply twice|applies twice|may have been written|may have committed")
 
+// CountPardons counts the answers in a group's record that pass only by a pardon.
+func CountPardons(ops []*history.Op) {
+	for _, op := range ops {
+		for i, answer := range op.Answers {
+			if pardon := pardonFor(op, answer, op.Answers[:i]); pardon != nil && !isRegular(op, answer) {
+				pardon.Use()
+			}
+		}
+	}
+}
+
 func acceptable(op *history.Op, answer history.Answer, before []history.Answer) bool {
-	if answer.Rollback {
+	return isRegular(op, answer) || pardonFor(op, answer, before) != nil
+}
+
+// isRegular reports whether any client must expect this answer.
+func isRegular(op *history.Op, answer history.Answer) bool {
+	switch {
+	case answer.Rollback:
 		// After any other code, some official client runs the transaction again, or reports it as refused.
 		// The last two are what a client makes of a broken connection, and of its own time-out.
-		return answer.Code == history.OK || answer.Code == history.Unknown ||
-			answer.DoubtsItsReads() ||
+		return answer.Code == history.OK || answer.SaysCommitted() ||
 			answer.NoReply && (answer.Code == history.Unavailable || answer.Code == history.DeadlineExceeded)
-	}
-	if excused(op.Excuse, answer) {
-		return true
-	}
-	switch answer.Code {
-	case history.Unknown:
-		// Java would send a commit in doubt again after any other code.
-		return answer.Stranger || op.Library == history.Java && saysInDoubt.MatchString(answer.Message)
-	case history.AlreadyExists:
+	case answer.Code == history.AlreadyExists:
 		return requires(op, history.Absent)
-	case history.NotFound:
+	case answer.Code == history.NotFound:
 		return requires(op, history.Present)
-	case history.FailedPrecondition:
-		return op.ReadTime != 0 // No region has that state any more.
-	case history.InvalidArgument:
-		// Datastore's answer to a commit of a transaction that was rolled back.
-		return slices.ContainsFunc(before, func(earlier history.Answer) bool { return explains(earlier, answer) })
 	}
 	return answer.Code == history.OK || answer.Code.Retryable()
 }
 
-// excused reports whether a hostile client's request has earned this refusal.
-func excused(excuse history.Excuse, answer history.Answer) bool {
-	refusals := []history.Code{history.InvalidArgument, history.FailedPrecondition, history.Unimplemented}
-	switch excuse {
-	case history.Expensive:
-		return answer.Code == history.InvalidArgument && answer.NamesLimit()
-	case history.Irregular:
-		return slices.Contains(refusals, answer.Code)
-	case history.Forged:
-		return slices.Contains(refusals, answer.Code) || answer.Code == history.Unknown
+// pardonFor returns what lets an answer pass that is not regular, or nil.
+func pardonFor(op *history.Op, answer history.Answer, before []history.Answer) *history.Pardon {
+	is := func(code history.Code) bool { return answer.Code == code }
+	isRefusal := is(history.InvalidArgument) || is(history.FailedPrecondition) || is(history.Unimplemented)
+	switch {
+	case is(history.Unknown) && answer.Stranger:
+		return history.StrangersUnknown
+	case answer.Rollback && is(history.Unknown):
+		return history.RollbackUnknown
+	case answer.Rollback && answer.DoubtsItsReads():
+		return history.RollbackDoubts
+	case answer.Rollback:
+		return nil
+	case op.Excuse == history.Expensive && is(history.InvalidArgument) && answer.NamesLimit():
+		return history.TooExpensive
+	case op.Excuse == history.Irregular && isRefusal:
+		return history.AgainstTheRules
+	case op.Excuse == history.Forged && (isRefusal || is(history.Unknown)):
+		return history.ForgedID
+	case is(history.Unknown) && op.Library == history.Java && saysInDoubt.MatchString(answer.Message):
+		return history.JavasUnknown
+	case is(history.FailedPrecondition) && op.ReadTime != 0:
+		return history.PastIsGone
+	case is(history.InvalidArgument) && slices.ContainsFunc(before, func(earlier history.Answer) bool { return explains(earlier, answer) }):
+		return history.RolledBackBefore // Datastore answers so too.
 	}
-	return false
+	return nil
 }
 
 // explains reports whether an earlier answer accounts for a commit's INVALID_ARGUMENT. A Rollback

@@ -40,3 +40,15 @@ func TestACommitThatIsCalledInvalid(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAnswerCountsAsPardonedOnlyIfItNeedsThat(t *testing.T) {
+	refused := history.Answer{Code: history.FailedPrecondition}
+	before := history.PastIsGone.Uses()
+	CountPardons([]*history.Op{
+		{ReadTime: 1, Answers: []history.Answer{refused, refused, {Code: history.OK}, {Code: history.Unavailable}}},
+		{Answers: []history.Answer{refused}},
+	})
+	if uses := history.PastIsGone.Uses() - before; uses != 2 {
+		t.Errorf("the pardon was used %d times", uses)
+	}
+}

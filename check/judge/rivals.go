@@ -19,16 +19,17 @@ func Unrivalled(ops []*history.Op, calm history.Span) *Violation {
 		if abort == nil || abort.Code != history.Aborted || begun < calm.From || abort.At > calm.To {
 			continue
 		}
-		// A Rollback that doubts its reads needs a rival as a commit does. The record of one on its own does not say when they were made.
-		if !(abort.DoubtsItsReads() && op.Kind == history.Write) && slices.ContainsFunc(op.Answers, givesUp) {
-			continue
-		}
 		isRival := func(other *history.Op) bool {
 			return other != op && other.Kind == history.Write && other.Call <= abort.At && endOf(other) >= begun && conflicts(op, other)
 		}
-		if !slices.ContainsFunc(ops, isRival) {
+		if slices.ContainsFunc(ops, isRival) {
+			continue
+		}
+		// A Rollback that doubts its reads needs a rival as a commit does. The record of one on its own does not say when they were made.
+		if abort.DoubtsItsReads() && op.Kind == history.Write || !slices.ContainsFunc(op.Answers, givesUp) {
 			return broken(NoFalseConflicts, "This was aborted while no fault was active, and the record has no rival.", op)
 		}
+		history.ClientGaveUp.Use()
 	}
 	return nil
 }

@@ -20,12 +20,17 @@ func Served(ops []*history.Op, calm history.Span, patience time.Duration) *Viola
 				if op.Kind == history.Write && answer.OfCommit() && success != nil && success.At < answer.Sent && !outlastedItsClient(answer) {
 					return broken(AtMostOnce, "A commit that had been acknowledged was not given its results again, while no fault was active.", op)
 				}
+				history.CalmStranger.Use()
 				continue
 			}
 			if answer.Code == history.FailedPrecondition && history.TimeOf(op.ReadTime).UnixNano() >= calm.From {
 				return broken(ReadTimes, "A read_time was refused, although no fault has been active since.", op)
 			}
-			if !failed(answer) || outlastedItsClient(answer) && time.Duration(answer.At-op.Call) < patience {
+			if !failed(answer) {
+				continue
+			}
+			if outlastedItsClient(answer) && time.Duration(answer.At-op.Call) < patience {
+				history.ImpatientClient.Use()
 				continue
 			}
 			if answer.Rollback {

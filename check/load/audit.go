@@ -69,7 +69,7 @@ func (au Auditor) settle(a action, left leftover) *history.Op {
 	}
 	node := au.settler(a, left)
 	for deadline := time.Now().Add(au.Patience); ; time.Sleep(au.Patience / 50) {
-		op := a.rollBack(node, left.transaction, LongTimeout)
+		op := a.rollBack(node, left, LongTimeout)
 		answer := op.Answers[0]
 		if left.write != nil {
 			left.write.Answers = append(left.write.Answers, answer)

@@ -120,7 +120,7 @@ func (a action) watch(write *history.Op) {
 
 func (a action) lookAndLeave(view *client.View, calls []call) {
 	if a.gather(view, calls...) && view.Transaction != nil {
-		a.group.Record(a.rollBack(view.Node, view.Transaction, shortTimeout))
+		a.group.Record(a.rollBack(view.Node, leftoverOf(view, view.Node), shortTimeout))
 	}
 }
 
@@ -311,7 +311,7 @@ func (a action) gather(view *client.View, calls ...call) bool {
 		if answer = next(); answer.Code != history.OK {
 			a.finish(&earlier, answered)
 			if view.Mode == client.ReadWrite && a.chance(0.2) {
-				a.group.leave(&a.group.unsettled, leftover{transaction: view.Transaction, origin: view.Node})
+				a.group.leave(&a.group.unsettled, leftoverOf(view, view.Node))
 			}
 		}
 	}

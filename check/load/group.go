@@ -85,9 +85,10 @@ type leftover struct {
 	transaction []byte
 	origin      *client.Node
 	// write and commit are nil if it sent none.
-	write  *history.Op
-	commit *client.Commit
-	left   time.Time
+	write    *history.Op
+	commit   *client.Commit
+	left     time.Time
+	readOnly bool
 }
 
 // maxLeftovers is small, so that most writes in doubt keep their chance to come late.

@@ -107,7 +107,7 @@ func (a action) read() {
 	default:
 		view := a.view(a.node(a.group.class.strangers), client.ReadOnly)
 		if a.readInTransaction(view) {
-			a.group.Record(a.rollBack(view.Node, view.Transaction, shortTimeout))
+			a.group.Record(a.rollBack(view.Node, leftoverOf(view, view.Node), shortTimeout))
 		}
 	}
 }
@@ -129,20 +129,25 @@ func (a action) readThePast() {
 	if view := a.viewOfThePast(); view.Mode == client.Strong {
 		a.finish(view, a.readSomething(view, len(items)))
 	} else if a.readInTransaction(view) {
-		a.group.Record(a.rollBack(view.Node, view.Transaction, shortTimeout))
+		a.group.Record(a.rollBack(view.Node, leftoverOf(view, view.Node), shortTimeout))
 	}
 }
 
 // rollBack returns the record of a Rollback on its own.
-func (a action) rollBack(node *client.Node, transaction []byte, timeout time.Duration) *history.Op {
+func (a action) rollBack(node *client.Node, left leftover, timeout time.Duration) *history.Op {
 	op := a.group.newRead(history.Probe, "rollback")
-	op.Answers = []history.Answer{a.sendRollback(node, transaction, timeout)}
+	op.Answers = []history.Answer{a.sendRollback(node, left, timeout)}
 	return op
 }
 
-func (a action) sendRollback(node *client.Node, transaction []byte, timeout time.Duration) history.Answer {
-	answer := node.Rollback(a.group.Name, transaction, timeout)
-	answer.Provisional = node.Host.Gateway && a.load.options.Provisional
+func leftoverOf(view *client.View, origin *client.Node) leftover {
+	return leftover{transaction: view.Transaction, origin: origin, readOnly: view.Mode == client.ReadOnly}
+}
+
+func (a action) sendRollback(node *client.Node, left leftover, timeout time.Duration) history.Answer {
+	answer := node.Rollback(a.group.Name, left.transaction, timeout)
+	// Only a read-write transaction reads provisionally, and only its own gateway knows what it has read.
+	answer.Provisional = a.load.options.Provisional && !left.readOnly && node.Host.Gateway && node.Host == left.origin.Host
 	return answer
 }
 
@@ -187,7 +192,7 @@ func (a action) readInTransaction(view *client.View) bool {
 		answer = a.readSomething(view, 2)
 	}
 	if answer.Code != history.OK && view.Transaction != nil {
-		a.group.leave(&a.group.unsettled, leftover{transaction: view.Transaction, origin: origin})
+		a.group.leave(&a.group.unsettled, leftoverOf(view, origin))
 	}
 	if origin.Host.Gateway {
 		view.Node = origin // Nobody else can commit the transaction.

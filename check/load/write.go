@@ -161,7 +161,7 @@ func (s sending) someNode() *client.Node {
 
 func (s sending) resend() history.Answer { return s.someNode().Commit(s.commit, s.timeout()) }
 func (s sending) rollback() history.Answer {
-	return s.sendRollback(s.someNode(), s.transaction, s.timeout())
+	return s.sendRollback(s.someNode(), leftover{transaction: s.transaction, origin: s.origin}, s.timeout())
 }
 func (s sending) note(a history.Answer) { s.op.Answers = append(s.op.Answers, a) }
 

@@ -28,18 +28,13 @@ const quoratePeerPort, quorateNodePort, quorateGatewayPort = 9081, 8081, 8080
 // Quorate is one node and one gateway in each region, with the default settings. Like the
 // others, it runs without TLS.
 func Quorate(binary string) System {
-	nodes := QuorateWithoutGateways(binary)
+	// The shell becomes the node, so the process that is measured and stopped is the node itself.
+	nodes := quorateNodes(binary, `"$0" cluster create --config "$1" & exec "$0" node --config "$1"`)
 	return System{[]int{quoratePeerPort, quorateNodePort}, quorateGatewayPort, func(i int, dir string) ([]*exec.Cmd, error) {
 		commands, err := nodes.Commands(i, dir)
 		return append(commands, exec.Command(binary, "gateway", "--list=commits", "--region="+wan.Regions[i],
 			"--listen="+wan.Addr(i, quorateGatewayPort), "--nodes="+wan.Addr(i, quorateNodePort))), err
 	}}
-}
-
-// QuorateWithoutGateways is for releases that had none.
-func QuorateWithoutGateways(binary string) System {
-	// The shell becomes the node, so the process that is measured and stopped is the node itself.
-	return quorateNodes(binary, `"$0" cluster create --config "$1" & exec "$0" node --config "$1"`)
 }
 
 // FirstQuorate is the first version, whose nodes created their cluster.

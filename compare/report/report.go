@@ -25,7 +25,7 @@ type system struct{ name, title, colour string }
 
 var systems = []system{
 	{"quorate", "Quorate", "#0072b2"},
-	{"c64d4c4", "c64d4c4", "#56b4e9"},
+	{"b299f29f", "b299f29f", "#56b4e9"},
 	{"5637b1b", "5637b1b", "#999999"},
 	{"mongodb", "MongoDB", "#009e73"},
 	{"mongodb-one-set", "One MongoDB", "#7fceb9"},
@@ -106,7 +106,8 @@ func (r Results) spread(system, figure string) (_ spread, measured bool) {
 		return spread{}, false
 	}
 	slices.Sort(values)
-	return spread{values[0], values[len(values)/2], values[len(values)-1]}, true
+	last := len(values) - 1
+	return spread{values[0], (values[last/2] + values[(last+1)/2]) / 2, values[last]}, true
 }
 
 func (r row) format(value float64) string {

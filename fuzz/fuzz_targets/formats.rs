@@ -215,7 +215,11 @@ fuzz_mutator!(|data: &mut [u8], size: usize, most: usize, seed: u32| {
         };
         match rng.bool() {
             true => [&[0], &encoded(&GroupRecord::default().revise(content.changes()).0)[..]].concat(),
-            false => [&[1], &content.pack()[..]].concat(),
+            false if rng.bool() => [&[1], &content.pack()[..]].concat(),
+            false => {
+                let plain = layout::encode(&content);
+                [&[1], &page::close(&plain, page::checksum(&plain), page::Format::Zstd)[..]].concat()
+            }
         }
     })
 });

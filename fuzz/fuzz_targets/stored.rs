@@ -7,7 +7,7 @@ use std::sync::{LazyLock, Mutex};
 
 use bytes::Bytes;
 use libfuzzer_sys::{fuzz_mutator, fuzz_target};
-use quorate_entity::{Catalog, Meter, Outcome, Read, ReadSet, Reply};
+use quorate_entity::{Catalog, Commit, Format, Meter, Mutation, Outcome, Read, ReadSet, Reply};
 use quorate_fuzz::build::{self, scope};
 use quorate_fuzz::generate;
 use quorate_fuzz::replica::{self, Replica, SECOND, START};
@@ -79,8 +79,19 @@ fuzz_mutator!(|data: &mut [u8], size: usize, most: usize, seed: u32| {
         // As if read long ago, so that it is checked.
         replica.applied.0 = 0;
         let stamp = START + rng.u64(..1000) * SECOND;
-        let txn =
-            replica::txn_at(100, stamp, replica.observe(read.clone()), vec![quorate_fuzz::mutation(rng)]);
+        let mutation = match rng.u8(..8) {
+            0 => build::delete("K/root/__entity_group__/1"),
+            1 => build::upsert("K/root/M/1", &[("a", build::embedded(&[("__next__", build::text("n"))]))]),
+            _ => quorate_fuzz::mutation(rng),
+        };
+        let (id, mutations) =
+            (replica::id(100), Mutation::of_commit(scope(), [mutation], true, |_| 77).unwrap());
+        let commit = Commit::new(id, stamp, stamp, replica.observe(read.clone()), mutations);
+        let txn = match rng.u8(..8) {
+            0 => Commit::tidy(id, stamp, stamp + rng.u64(..60 * 86_400) * SECOND).into_txn(),
+            1..4 => commit.into_txn(),
+            _ => commit.in_format(Format::Six).into_txn(),
+        };
         let head = replica.rows.0.get_key_value(&b"h"[..]).filter(|_| rng.u8(..4) == 0);
         let (key, value) =
             head.or_else(|| replica.rows.0.iter().nth(rng.usize(..replica.rows.0.len()))).unwrap();

@@ -818,6 +818,7 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 6602: version 14 does less with full cores](bug-6602-version-14-does-less-with-full-cores.md)
 - [Bug 6610: waiting commits take the memory of reads](bug-6610-waiting-commits-take-the-memory-of-reads.md)
 - [Bug 6640: a path that has become longer passes for a queue for ever](bug-6640-a-longer-path-passes-for-a-queue.md)
+- [Bug 6770: an index keeps the keys of a damaged copy](bug-6770-an-index-keeps-the-keys-of-a-damaged-copy.md)
 - [Bug 6830: the preload's window closes over a WAN](bug-6830-the-preloads-window-closes-over-a-wan.md)
 - [Bug 6831: checkpoints wait for compaction on an empty disk](bug-6831-checkpoints-wait-on-an-empty-disk.md)
 - [Bug 6870: a salvage brings back a removed policy for expiry](bug-6870-a-salvage-brings-back-a-removed-policy.md)
@@ -829,3 +830,11 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 6910: two flipped bits can pass the comparison of two packings](bug-6910-two-flipped-bits-pass-a-quick-hash.md)
 - [Bug 6911: a kept answer outlives a repair that leaves the digest as it is](bug-6911-a-kept-answer-outlives-a-repair.md)
 - [Bug 6930: a large cluster stays collapsed](bug-6930-a-large-cluster-stays-collapsed.md)
+- [Bug 7020: the Dockerfile cannot find its training script](bug-7020-the-dockerfile-cannot-find-its-training-script.md)
+- [Bug 7050: a node with little memory ends](bug-7050-a-node-with-little-memory-ends.md)
+- [Bug 7060: a short list leaves out an adopted promise](bug-7060-a-short-list-leaves-out-an-adopted-promise.md)
+- [Bug 7070: a call waits for memory, and is then refused](bug-7070-a-call-waits-for-memory-and-is-then-refused.md)
+- [Bugs 7080 to 7082: the commands' advice after a loss](bug-7080-the-commands-advice-after-a-loss.md)
+- [Bug 7083: stopped regions do not count as dark](bug-7083-stopped-regions-do-not-count-as-dark.md)
+- [Bug 7090: a chosen copy stops again](bug-7090-a-chosen-copy-stops-again.md)
+- [Bug 7092: a region hardly catches up](bug-7092-a-region-hardly-catches-up.md)

@@ -16,7 +16,7 @@ goes straight to the logs, and all errors of that path say that the write may st
 
 ## The test
 
-`a_commit_that_may_have_reached_its_home_is_not_refused_as_a_new_call`.
+`a_commit_that_may_have_reached_its_home_is_not_refused_as_a_new_call`. That queue has since gone, so this test may meet no refusal. The one that is left on this path is for want of room, and the tests in `room.rs` send an applied commit again to full disks.
 
 ## The cost
 

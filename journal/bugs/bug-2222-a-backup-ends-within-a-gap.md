@@ -1,7 +1,7 @@
 # Bug 2222: a backup ends within a gap
 
 **This bug is open.** The case under "The price" remains only for the dates that [the offset](../protocol/an-offset-for-versions.md) does not absorb.
-`after_a_write_from_a_wrong_date_every_true_time_is_restored` tests the others.
+`after_a_write_from_a_wrong_date_every_true_time_is_restored` tests the others, and `known_issue_2222_a_backup_keeps_no_update_time_at_a_date_beyond_any_offset` shows what remains.
 
 **How it showed.** By reading, while the argument for queues in backups was written.
 

@@ -2,6 +2,7 @@
 
 **This bug is open.** It is fixed only in part. The last three rows of the table remain.
 They were found by reading, and no run has shown them. `known_issue_2551_one_silent_worker_does_not_move_the_calls_of_another` shows that of the stalled core, and is expected to fail.
+They stay open because each costs only time, and no run has shown that cost, so a remedy could not be judged. A gateway also cannot tell which of a node's workers a new call will need.
 
 **How it showed.** By reading the gateway for what changes with 36 nodes in a region. It was not seen in a run.
 

@@ -38,7 +38,12 @@ The request has only a number, and the promise is to answer for any version with
 
 Its test is `clusters_that_take_writes_side_by_side_refuse_each_others_versions`.
 
-**What remains.** A version that was ahead of the clocks when a salvage was noted is not doubted. Nor is an original's version once that has outlived the offset, or in a cluster that an earlier release has restored.
+**Versions in the future.** A salvage's time says nothing of a group whose versions lie ahead of the clocks. In a shard that has ever been salvaged, a version that is over two minutes ahead is now doubted unless the group still has it. Its follower then reads the whole group after each change, until that date.
+Noting the highest stamp as the salvage's time would have done that to every group of the shard.
+
+**What remains.** A lost version that was ahead of the clocks at the salvage is accepted once they are within two minutes of it. Nothing then tells it from a later, sound one, short of a note in each group, which the first table rules out.
+So is an original's version once that has outlived the offset, or in a cluster that an earlier release has restored. The second table has why.
+`known_issue_3055_a_restored_cluster_refuses_its_originals_versions_for_good` shows an original that has outlived the offset.
 
 **The mail server** kept its UIDVALIDITY in such a cluster, so new mail got used UIDs, and mbsync never fetched it. Each folder now has [a ledger](../transactions/a-mailbox-that-is-put-back.md), which can tell that it has been restored or salvaged, and then gets a new UIDVALIDITY.
 The test is `TestAClusterThatGoesBackRepeatsNoUID`.

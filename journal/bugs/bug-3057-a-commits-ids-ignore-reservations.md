@@ -1,7 +1,8 @@
 # Bug 3057: a commit's ids ignore reservations
 
 **This bug is open in part.** A collision used to get `ALREADY_EXISTS`, which blames the program. At 10,000 inserts a second among 10^10 siblings, that would happen every 45 s. It now gets `ABORTED`, and the next attempt draws another id (`a_commit_whose_random_id_is_taken_is_aborted_and_can_be_run_again`).
-A commit outside a transaction that a node itself splits among several groups still gets the old error, and so does a key of over 200 characters ([bug 5731](bug-5731-a-true-already-exists-becomes-aborted.md)).
+A commit outside a transaction that a node splits among several groups gets the same words, with the code of any such commit that may have written other groups (`a_taken_id_is_not_blamed_on_the_program_in_a_commit_that_was_split`).
+A key of over 200 characters still gets the old error ([bug 5731](bug-5731-a-true-already-exists-becomes-aborted.md)).
 
 **Who found it.** An independent audit of the documents and the journal, at `729cc945`.
 
@@ -17,3 +18,5 @@ A commit outside a transaction that a node itself splits among several groups st
 | Draw from `AllocateIds`' blocks | A commit that is sent again to another node would get other ids |
 
 **The test** is `known_issue_3057_a_commit_allocates_no_reserved_id`, which is expected to fail.
+
+**What was tried.** Only the errors were mended. Either option above would make every such commit slower, and leave a program the same chance of a collision as it has now.

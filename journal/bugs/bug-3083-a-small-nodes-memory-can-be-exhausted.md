@@ -23,4 +23,4 @@ The tests are `the_reserves_of_a_small_nodes_connections_take_half_its_memory_at
 
 **The test** of that is `known_issue_3083_what_the_background_threads_may_take_fits_in_a_small_nodes_memory`, which is expected to fail.
 
-**The third fix.** A small node has fewer background threads, and that test passes as `what_the_background_threads_may_take_fits_in_a_small_nodes_memory`. There is still no one budget for admission, links and caches, so the bug stays open.
+**The third fix.** A small node has fewer background threads, and that test passes as `what_the_background_threads_may_take_fits_in_a_small_nodes_memory`. There is still no one budget for admission, links and caches, so the bug stays open. `known_issue_3083_all_limits_together_fit_in_a_small_nodes_memory` adds the limits up, and is expected to fail.

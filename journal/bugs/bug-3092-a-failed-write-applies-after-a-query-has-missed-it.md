@@ -20,5 +20,7 @@ The closes in the background would not do, since they lag by over 10 s. Closing 
 **Beside a fast clock.** The query's part needed version 13, until [nodes stopped running at version 12](../membership/leaving-version-12.md). It still missed a proposal whose floor was ahead of the query's clock, because a fast clock had had that time closed.
 From version 14 the query closes a time above [a reserve that a majority has saved](../protocol/a-reserve-for-early-times.md). Without that, all 32 commits of `a_commit_that_a_query_has_missed_never_applies_after_a_fast_clock_has_raised_its_floor` applied late.
 
-**What remains.** Before the upgrade to version 14, nothing new may be sent. Afterwards one case is left, which we have found by reading and have not reproduced: the query's own confirmed clock is seconds slow, and the absent region has a recent floor that no member of the query's majority has heard of.
+**What remains.** Before the upgrade to version 14, nothing new may be sent. Afterwards one case is left: the query's own confirmed clock is seconds slow, and the absent region has a recent floor that no member of the query's majority has heard of.
 A confirmed clock is that slow only while most of the clocks that its node hears are.
+`known_issue_3092_a_commit_that_a_query_has_missed_never_applies_beside_slow_clocks` shows it on real processes, and the same steps with right clocks pass.
+[A reserve for every time](../protocol/a-reserve-for-early-times.md) would end it, and has not been tried. It would add a majority's sync to the closes and pushed floors of every healthy cluster, for a case that takes a majority of slow clocks and a dark region at once.

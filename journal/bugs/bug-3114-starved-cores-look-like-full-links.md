@@ -12,4 +12,4 @@
 
 **The test** is `known_issue_3114_no_commit_is_refused_for_links_that_have_room`, in simulated time. It is expected to fail.
 
-**Since commits [wait by their deadlines](../speed/one-queue-that-admits-by-deadline.md),** that test passes, as `no_commit_is_refused_for_links_that_have_room`. The window learns to tolerate the delay before any commit runs out of time. Commits are still held back meanwhile, so the cause stays open with bug 2552.
+**Since commits [wait by their deadlines](../speed/one-queue-that-admits-by-deadline.md),** that test passes, as `no_commit_is_refused_for_links_that_have_room`. The window learns to tolerate the delay before any commit runs out of time. Commits are still held back meanwhile, so the cause stays open with bug 2552, whose test shows it.

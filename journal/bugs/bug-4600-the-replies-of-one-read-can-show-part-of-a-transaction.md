@@ -13,3 +13,6 @@ This entry used to say that no fix keeps the scans of a busy project working. Th
 **The tests.** Those in `cursors::transfers`, and `a_head_notes_its_last_shared_commit_once_it_has_had_a_transaction_of_format_6`.
 
 **The cost.** A head takes one more byte, or eight if it has shared a commit or is older than version 14.
+
+**What is left, and why.** A lookup by Node, Ruby, ndb or a generated client is checked only at the port that gave its first reply. Its next request is, byte for byte, a new lookup of those keys, which another port must answer with the present state.
+We looked at two more ways, and built neither. The port could read the deferred keys at the first request, as for [bug 5640](bug-5640-rubys-third-request-of-a-lookup-leaves-its-transaction.md), but the transaction that tears the lookup comes after that. Or it could refuse every lookup of several groups that takes two replies, which ends the bug together with all such lookups that are right today.

@@ -11,8 +11,11 @@
 If a single property was too heavy, that did not help. From format 6, the log refuses masks and transforms that make such a property.
 The first design held the whole entity to the limit. But an older export's heavy entity is imported by masks, so it would have been refused. A property that does not grow is not refused either.
 
-An entity that had such a property before the upgrade keeps it. The commands then write all other entities, name that key, and fail. A restore of the whole cluster has it.
+An entity that had such a property before the upgrade keeps it. A node now takes an upsert of that entity from Quorate's own command line, if the caller has admin access or the node needs no tokens.
+We had expected that to cost hundreds of megabytes, since the limit stands for memory. In one trial each, a node's peak rose by 12 MB for 40,000 embedded entities, and by 15 MB for 88,000 nested ones. Pieces cannot do it: the transform that appends drops equal values, and format 6 refuses the growth.
 
-**The tests** are `an_entity_that_has_outgrown_a_mutation_comes_back` and `masks_cannot_make_a_property_that_no_mutation_could_carry`.
+**What is left.** Through a gateway, or with a lesser token, the commands still write all other entities, name that key, and fail. The limit protects a node from its tenants, any of whom can claim to be the command line, and a gateway checks no token.
+
+**The tests** are `an_entity_that_has_outgrown_a_mutation_comes_back`, `an_entity_with_a_property_that_has_outgrown_a_mutation_comes_back` and `masks_cannot_make_a_property_that_no_mutation_could_carry`.
 
 **The cost.** One more pass over an edited entity of over 8 KiB.

@@ -11,6 +11,8 @@ So that run cannot tell starvation from this bug, and **it does not show that bu
 
 **What to try.** While commits wait for their window, let each project start only one background job of each class at a time, as large commits already give way then. It was not built, because it could not be measured, and on a busy machine it may bring bug 3064 back.
 
+`known_issue_5860_expensive_requests_give_way_while_commits_wait_for_the_cores` shows that cause in simulated time. The delay itself comes from the kernel's sharing of cores among threads, so only a timed run can show it.
+
 ## Wide commits through a gateway are fixed
 
 A flood of commits of 500 groups took [a quiet project's median read from 1 ms to 129 to 200](../speed/overload-at-a621a51b.md#a-flood-beside-a-quiet-project). Each commit sends 256 groups at once, so 32 connections put 8,192 calls into the link, the turn and the queue that the quiet project's calls pass too.
@@ -33,6 +35,6 @@ On real processes, 32 connections flooded a gateway for 8 s, and each region had
 | The flood's groups a second | 1,611 | 7,572; 5,628 | 4,123; 3,960 |
 
 So the import pays with a third of its speed, also when it has no neighbour. We first blamed the least window for the 23 ms, but a read passes the core's queue more often than a ping does. An import into nodes that are busy anyway gets only 128 groups in a round trip at each.
-Wide commits that call a node directly, and expensive reads, are as before, and have no test.
+Wide commits that call a node directly are as before. They have no test, since the rig's nodes take calls only from gateways.
 
 **The test** is `a_flood_of_wide_commits_uses_a_nodes_cores_and_hardly_delays_a_quiet_project`.

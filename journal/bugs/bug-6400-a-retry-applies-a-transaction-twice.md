@@ -24,13 +24,23 @@ Datastore takes the id as a hint, so any id works there, and did here. That shap
 | A transaction that was aborted | The new one begins, and no log is asked | Its home or gateway remembers. Another node asks the home, except for Go, which has rolled back already |
 | One that is open | It is rolled back | Its commit may still be on its way |
 | One whose commit was answered | Ruby and unexamined libraries get `UNKNOWN`, and the others begin | The answer may have been lost. Only a library that retries unasked makes that harmful |
-| Nothing, another database, a read-only transaction, or one over 25 minutes old | It is ignored | Nothing can be learnt, and it worked before |
+| Nothing, another database, or a read-only transaction | It is ignored | Nothing can be learnt, and it worked before |
 | Another gateway | It is ignored, unless its library may retry blindly, or it began in the ten minutes before this gateway did | We first ignored Ruby's too, since a library retries at the same address. But a balancer sends a new connection anywhere. A predecessor that has lost its list looks like another gateway |
 
 **An option that lost** was to refuse only if the answer had not been read, as a gateway finds out for commits without an id. It needs a ping for every commit, and nodes cannot do it behind a balancer.
 
 **The cost.** A program in Ruby, PHP or .NET that names a transaction which has succeeded now gets `UNKNOWN`. So does one in any language, once the node or gateway has restarted or ended another 100,000 transactions, until the id is 25 minutes old.
 
-**What is left.** A retry is not protected if it goes to a node after a gateway, if it comes 25 minutes later, or if a proxy both hides the library and loses the answer.
+## Three ways that were left
 
-**The tests** are in `api/retries.rs`, and Ruby's real client has `test_a_block_whose_commit_has_lost_its_answer_applies_once`. All fail if the id is ignored. `known_issue_6400_a_retry_whose_library_is_hidden_does_not_run_a_committed_transaction_again` shows what is left.
+At first, a retry was not protected in these cases. Each now gets `UNKNOWN`, by the rule that a gateway had for another gateway's id: a library that may retry blindly begins only if its previous transaction is settled.
+
+| The retry | It had been let through because | Who is now refused without need |
+|---|---|---|
+| Goes to a node after a gateway | A library retries at the same address. But a balancer may have both behind it | A program in Ruby, PHP or .NET that names a gateway's failed transaction at a node |
+| Comes 25 minutes later | The logs no longer have the outcome. But that does not make it safe | Such a program that names so old a transaction |
+| Has lost its library's name to a proxy | A caller without a name was taken for a program that knows what it names | A program that calls the API itself, and names a transaction that has committed, or one of those two sorts |
+
+Datastore describes the id as that of the transaction which is being retried, so none of those programs has a reason to name it.
+
+**The tests** are in `api/retries.rs` and `call/retry.rs`, and Ruby's real client has `test_a_block_whose_commit_has_lost_its_answer_applies_once`. All fail if the id is ignored.

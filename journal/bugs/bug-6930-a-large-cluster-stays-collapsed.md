@@ -1,6 +1,6 @@
 # Bug 6930: a large cluster stays collapsed
 
-**This bug is open, and has no test.**
+**One cause is mended, and has tests. The bug stays listed until the peak has run again.**
 
 **Found by** [the peak on 250 machines](../speed/where-the-time-goes.md#the-fixed-workload-missed).
 
@@ -17,6 +17,8 @@
 | Its workers | 36 to 42% busy |
 | The one thread of the machine's tunnel | 93% busy |
 
-**The likely cause,** which no ablation has confirmed. The machine's packets are the limit, and admission does not see that. Late pongs end the leases, so every read needs a barrier. Peers look unwell, so groups are taken over, and gateways send calls abroad. Each of those makes more packets.
+**The cause that the rig reproduces.** Gateways took the queue that they had built together for a longer path, or for the node's lag, and so never sent less. Late pongs then ended the leases, and calls went abroad, where they filled the next machine.
 
-**What might mend it.** A node should keep its leases and its groups while all its peers are equally late, and gateways should send less, and not elsewhere, when every way is slow. A test needs a cap on each machine's packets, which the demo lacks.
+**The fix** is to [believe the node that it is a queue](../network/a-queue-that-many-share.md), and to pass calls on only to regions with room. Making leases and health more patient, which was our first plan, gained nothing.
+
+**The tests** are `when_every_machine_is_full_gateways_send_less_and_nothing_abroad`, `so_they_do_when_the_nodes_report_that_queue_as_their_lag`, `one_full_machine_does_not_tip_over_those_that_have_little_room`, `a_call_waits_for_memory_without_spinning_its_worker_and_the_gateways_are_told`, and those in `route/tests/crowded.rs`.

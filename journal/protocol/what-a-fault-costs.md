@@ -62,7 +62,7 @@ So `g` is most of the gain. The last row's cluster was also a third quicker whil
 **Only `p` shows a gain, and the aim is far off.** We had guessed that `a` would end most empty entries. It ends those of the first reboot, which are few.
 A reboot costs in proportion to all groups, since the node compares three inventories, and each peer then pulls a summary of all that it holds. With 420,000 groups on full cores that takes longer than 12 s, so nothing becomes void before the next reboot.
 At the third, two of the four peers have forgotten the first node's allowance, no shard can be fenced, and the empty entries rose from 600 to 2,100 a second.
-What would help is a cursor that outlasts a reboot, so that the summaries are short. A shard's fence could also be kept for good once its incarnation is superseded at a majority. Both need an argument, and neither was tried.
+What would help is a cursor that outlasts a reboot, so that the summaries are short. A shard's fence could also be kept for good once its incarnation is superseded at a majority. Both need an argument. [The first was built later, and taken out again](cursors-outlast-a-reboot.md).
 
 ### A dead node, a slow region and a longer path
 

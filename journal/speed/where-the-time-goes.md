@@ -89,6 +89,10 @@ The third run sent each user to the gateway that [the map](packets-at-400-machin
 
 One steady operation in 1.6 million failed, where none may. Through the faults it was one in 106, where one in 100,000 may. The killed machine kept its unsynced writes.
 
+![The timeline of that run](the-peak-with-the-map.svg)
+
+The plot counts an operation in the second in which it was due, and a failed one as 10 s. It shows what the table hides: the kill cost nothing, and failures began to grow about eight seconds after the machine's restart, before the region went dark.
+
 ### The table
 
 This is the third run's steady phase, unless a row says otherwise.

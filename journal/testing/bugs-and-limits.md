@@ -1,6 +1,6 @@
 # Which known issues are bugs, and which are limits
 
-*Of 35 numbers that still lose data, give a wrong answer or weaken security, 22 pass the tests for a limit, and 13 stay open bugs. Two new numbers are open too. Calling something a limit fixes nothing.*
+*Of the 41 numbers that lost data, gave a wrong answer or weakened security in `b299f29f`, four are fixed, one has ended with a removal, one was reworded, 22 pass the tests for a limit, and 13 stay open bugs. Three new numbers are open too. Calling something a limit fixes nothing.*
 
 *2027-01-10.*
 
@@ -9,7 +9,7 @@
 The list of known issues gave a flipped bit in a network buffer as much room as a wrong answer in plain use, so a reader could not tell what would happen to them.
 A review proposed two lists, and 19 numbers for the second. The danger of such a list is that any bug which is hard to fix moves there. So a model that had written none of the code judged each row again.
 
-It read each bug's entry, and the assumptions of `c64d4c4`, which may not be widened to fit a bug. It judged the state at `f2666eed`, for a cluster at version 14. It ran none of these bugs' tests, and what other systems do is from memory.
+It read each bug's entry, and the assumptions of `c64d4c4`, which may not be widened to fit a bug. It judged the state at `f2666eed`, for a cluster at version 14. [A second judgement](#the-second-judgement) has the final state. It ran none of these bugs' tests, and what other systems do is from memory.
 
 ## The three tests
 
@@ -86,9 +86,9 @@ These were judged by their new words alone. All four are open bugs, so the two n
 | Ended by no longer running at version 12 | 4103 |
 | Unchanged, but the promise was reworded | 4731 |
 
-## What is missing
+## What was missing
 
-Every open bug and every limit should keep a test that shows it. What is left of 3092, 4600, 4734, 4970, 5285, 5640 and 6400 has no test by the name `known_issue_`, and neither has the second way of 5271.
+Every open bug and every limit should keep a test that shows it. At that time, what was left of 3092, 4600, 4734, 4970, 5285, 5640 and 6400 had no test by the name `known_issue_`, and neither had the second way of 5271.
 
 Of the review's 19 numbers, 3086 and 1400 stay bugs here. What is left of 135, 307, 305, 3094 and 4970 after their fixes makes up the other five limits.
 
@@ -96,3 +96,46 @@ Of the review's 19 numbers, 3086 and 1400 stay bugs here. What is left of 135, 3
 
 The 86 scripts that reproduce the bugs of `729cc945` ran once at `d5bad57c`, and 84 found their bug fixed. The other two give S3 credentials only to the command, which version 14 refuses. Copies that give them to the node, and judge the same, both passed.
 The 84 passed again on a later build, which had the fixes of disks and of bugs 5700, 5701 and 5731 to 5733, but not yet the saved reserve. The script for bug 3852 passed in the first run too, before its fix, so it is weak evidence for that.
+
+## The second judgement
+
+Another model, which had also written none of the code, went through the 41 numbers again at `ef191630`. It read each entry, compared the tests with those of `b299f29f`, and [ran the old scripts](old-bugs-and-changed-judges.md). It agrees with every verdict above.
+
+| Kind | Count | Numbers |
+|---|---|---|
+| Fixed, each with a test | 4 | 3097, 5233, 5263, 5343 |
+| Ended by no longer running at version 12 | 1 | 4103 |
+| Unchanged, but the promise was reworded | 1 | 4731 |
+| Open, after a fix of a part | 11 | 923, 2222, 3055, 3057, 3092, 4600, 4602, 4603, 4734, 5285, 5344 |
+| Open, with only an argument that no fix exists | 2 | 1400, 3086 |
+| Limits, unchanged | 17 | 262, 463, 502, 514, 570, 1760, 3050, 3058, 3059, 3060, 3085, 3087, 3100, 3101, 3102, 3602, 5271 |
+| Limits, after a fix of a part | 5 | 135, 305, 307, 3094, 4970 |
+
+Of the numbers that came later, 5640 and 6400 are fixed, and 5940, 5941 and 5943 are open in part. So 16 open bugs lose data or give wrong answers.
+
+### What was tried for the open bugs
+
+| Number | What has been built since `b299f29f` | What stays, and why |
+|---|---|---|
+| 923, 2222, 4603 | [The offset](../protocol/an-offset-for-versions.md) absorbs a wrong date | Some dates look just like slow clocks. For 923 the offset ends only the lasting harm |
+| 3055 | A restore gets an offset, and a salvaged shard doubts versions in the future | A request names no cluster, and the offset is finite |
+| 3057 | A collision no longer blames the program | The reservations are still not read. Only the error was mended, and the chance is as it was |
+| 3092 | Version 12 is gone, and a majority saves a reserve | It takes a majority of slow clocks. A reserve for every time would end it, and was not built |
+| 4600 | Later replies are checked against the first | Some libraries' next request is a new lookup to any other port |
+| 4602 | A gateway orders its own commits | The entry proves that no fix keeps the other promises |
+| 4734 | Nodes wait for a peer, and a gateway heeds the running time | The whole fix was built for gateways too, and withheld a heartbeat that is promised. It is kept as a patch |
+| 5285 | Version 14 refuses such a property. Since that judgement, an admin can also import an older one at a node | Through a gateway, or with a lesser token, the import still fails |
+| 5344 | The logs wait for the backup, large groups are searched, and a silent node gets 5 minutes | Any wait has to end, and filling a gap later needs a new format |
+| 1400 | Nothing, but that gateways of version 12 are refused | A node that has heard nobody is exactly as it would be without the pause |
+| 3086 | Nothing | The node and its peers have the bytes that a power cut would have left. The only fix is to remove the setting |
+
+The arguments for 1400 and 3086 hold. But nobody has written code for either since `b299f29f`, so they are open after a second look, and not after a second attempt.
+
+### Whether the limits have kept what they had
+
+- **The assumptions.** A, B and C are word for word those of `b299f29f`. D now lets a group's update time go back after a wrong date. No limit rests on D.
+- **The words.** The rows of the 17 unchanged limits had kept their words, but for that of 3101, which lost the half about 3057. The page has since been rewritten in whole sentences, with the same facts.
+- **The remedies** are the same. That of 3094 now names HTTP, since Java's default transport has changed with its version 3.
+- **The tests.** All 22 have a test that is expected to fail, and CI skips none. That of 3094 now allows repeatable commits, and that of 4970 shows what its fix has left. The second way of 5271 still has none.
+
+135, 307, 305 and 3100 still pass only [by the letter](#limits-only-by-the-letter), and the README names them.

@@ -399,7 +399,7 @@ Each of these takes the place of a lost update or a wrong answer. The judge allo
 | B11, S2 | While a group's leader is away, its first current read has an empty entry chosen, even for a `read` token. That read fails if the regions in reach can answer but cannot write, as with two dark regions and a hung disk in a third ([bug 774](../bugs/bug-774-a-late-write-leaves-a-cache-stale.md#the-cost)) | Not counted |
 | C8 | A `base_version` for a missing entity gets `INVALID_ARGUMENT` if the group has had 2,048 deletions since, and remembers none of that entity ([bug 567](../bugs/bug-567-a-missing-entity-has-a-false-conflict.md)) | Not counted |
 | B11, D1 | After a reboot, a move or a new disk, each group that the node led needs a fence at its first current read, unless it has been written since. After a power cut in all regions that is every group, and a heavy load of reads can then fail for a while: 0.6%, 7% and 43% of them did in three trials on saturated cores ([bug 801](../bugs/bug-801-a-returning-disk-brings-back-a-missed-write.md#the-cost)) | Not counted |
-| C14, L1 | A read is evaluated twice if it has the time, so a project's reads are held back and refused sooner. [The documented rates](../../docs/limits.md#sharing-a-node-with-other-projects) fell from 30 to 20 MB of replies a second, and from 50,000 to 25,000 small entities scanned a second (bugs [990](../bugs/bug-990-a-bit-flips-while-a-read-is-evaluated-or-a-commit-encoded.md) and [1020](../bugs/bug-1020-a-long-read-runs-out-of-time-in-its-check.md)) | Not counted |
+| C14, L1 | A read is evaluated twice if it has the time, so a project's reads are held back and refused sooner. The documented rates fell from 30 to 20 MB of replies a second, and from 50,000 to 25,000 small entities scanned a second (bugs [990](../bugs/bug-990-a-bit-flips-while-a-read-is-evaluated-or-a-commit-encoded.md) and [1020](../bugs/bug-1020-a-long-read-runs-out-of-time-in-its-check.md)) | Not counted |
 | O3 | A node restarts itself if a bit has flipped in a transaction that it has voted for, or is about to. It first answers the calls in progress, and refuses new ones ([bug 1015](../bugs/bug-1015-a-flipped-bit-in-a-vote-loses-a-write.md)) | Not counted |
 
 The stated limits on memory (L2) had risen to 5.9 GiB. They add up to 5.5 GiB again ([bug 993](../bugs/bug-993-the-views-of-confirmed-states-raise-the-sum-of-the-limits.md)), so that is no longer a cost.

@@ -20,6 +20,8 @@ An index that is declared without `ancestor: yes` has one sorted set of keys for
 An answer must rest on confirmed states, also where a group has no result. The indexes in memory learned that while reading each group. Here a write makes its group *pending*, and a query searches every pending group itself.
 The indexer ends that once the state is confirmed and the group's indexes are complete. The same set covers an install, a damaged group and an index that a large commit has dropped.
 
+An install takes the old state's keys off the list by reading its rows. A damaged group's cannot be read, so [a search of the shard's keys](../bugs/bug-6770-an-index-keeps-the-keys-of-a-damaged-copy.md) follows its repair.
+
 The set was first meant to be listed keys too. But each write would leave a tombstone, and every query would step over those of all active groups. It is in memory, and checkpoints save it, as they do the unfinished groups.
 
 A query at a time must also search the groups that have changed since. Each partition remembers the last 16,384 versions that stopped being pending, and an earlier time falls back on the index of versions in memory.
@@ -32,7 +34,6 @@ A page of 500 keys took 236 ms, and 351 ms after a kill. All 22 searches followe
 ## What is not done
 
 - A query whose order differs from every declaration, even only in its direction, still uses an index in memory.
-- An install takes the old state's keys off the list by reading its rows. A damaged group's cannot be read, so the keys of entities that it lost meanwhile stay (bug 6770).
 - The keys are in the family `meta`, where a bad block costs the whole store. A family of their own would need a way to rebuild a shard's keys, which the sweep nearly is.
 
 **The tests** are `storage/tests/store/global.rs` and `cluster/global_queries/declared.rs`.

@@ -137,8 +137,8 @@ pub enum Scope {
 #[derive(Clone, Debug)]
 pub struct Rules {
     pub(crate) max_in_progress: Amount,
-    /// Without this, a request that finds no room in `max_in_progress` is refused at once.
-    pub(crate) waits_for_room: bool,
+    /// The parts of that for which a request does not wait. If it finds one used up, it is refused at once.
+    pub(crate) refuses_for: &'static [Limit],
     /// The cost that may start in one turn of the worker's event loop.
     pub(crate) per_turn: Option<i64>,
     /// For a class of connections: its rounds may take this much time for each unit that other work has taken.
@@ -152,10 +152,11 @@ pub struct Rules {
 impl Rules {
     /// Whether a request that meets this limit may wait.
     pub(crate) fn waits_for(&self, limit: Limit) -> bool {
-        self.waits_for_room || !matches!(limit, Limit::Requests | Limit::Bytes)
+        !self.refuses_for.contains(&limit)
     }
 }
 
+const ROOM: &[Limit] = &[Limit::Requests, Limit::Bytes];
 const UNLIMITED: Amount = Amount { requests: usize::MAX, bytes: usize::MAX };
 
 fn requests(requests: usize) -> Amount {
@@ -176,7 +177,7 @@ impl Class {
     pub fn rules(self, settings: &Settings) -> Rules {
         let open = Rules {
             max_in_progress: UNLIMITED,
-            waits_for_room: true,
+            refuses_for: &[],
             per_turn: None,
             share_of_turn: None,
             rate: None,
@@ -198,7 +199,7 @@ impl Class {
                 requests: Amount::with_room_for_others(settings.max_requests),
                 bytes: for_each_worker(max_request_bytes),
             },
-            waits_for_room: false,
+            refuses_for: ROOM,
             per_turn: Some(128),
             max_waiting: Amount { requests: settings.max_requests, bytes: mib(64) },
             max_wait: Some(Duration::from_millis(3500)),
@@ -217,13 +218,18 @@ impl Class {
             max_waiting: Amount { requests: 8192, bytes: mib(64) },
             ..open.clone()
         };
-        let at_once = |max_in_progress| Rules { max_in_progress, waits_for_room: false, ..open.clone() };
+        let at_once = |max_in_progress| Rules { max_in_progress, refuses_for: ROOM, ..open.clone() };
 
         match self {
             Class::Connection | Class::HeavyConnection => connection(2000, 0.25),
             Class::Stranger => connection(250, 0.3),
             // A waiting call costs a few KB and no time. The memory of its connection limits its bytes.
-            Class::Call => Rules { max_waiting: requests(settings.max_requests.saturating_mul(24)), ..call },
+            // With many workers, less than a second of slow answers fills a worker's memory for calls. So calls wait for that too.
+            Class::Call => Rules {
+                max_waiting: requests(settings.max_requests.saturating_mul(24)),
+                refuses_for: &[Limit::Requests],
+                ..call
+            },
             Class::Forwarded => {
                 let bytes = (mib(128) / settings.workers).clamp(16 * MIB, mib(64));
                 Rules { per_turn: Some(256), max_waiting: Amount { bytes, ..UNLIMITED }, ..call }

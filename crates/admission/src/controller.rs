@@ -114,7 +114,7 @@ impl<W> Controller<W> {
     pub fn release(&mut self, now: Instant, grant: Grant) {
         let gate = &mut self.gates[grant.class as usize];
         gate.limits.budget.give_back(grant.tenant, grant.amount);
-        if gate.rules.waits_for_room || gate.limits.window.is_some() {
+        if gate.rules.waits_for(Limit::Bytes) || gate.limits.window.is_some() {
             gate.serve(now, &mut self.decided);
         }
     }
@@ -178,7 +178,12 @@ impl<W> Controller<W> {
     /// Whether that class needs the worker to look at its sockets, and then to call [`Controller::next_turn`].
     pub fn wants_turn(&self, class: Class) -> bool {
         let Gate { rules, limits, queue, .. } = self.gate(class);
-        rules.per_turn.is_some_and(|full| limits.left_in_turn < full / 2 || queue.len() > 0)
+        // A turn makes no memory free.
+        let could_start = |first: &Request| limits.check(self.ticked, first) != Err(Limit::Bytes);
+        rules.per_turn.is_some_and(|full| {
+            limits.left_in_turn < full / 2
+                || (queue.len() > 0 && queue.heads().any(|(first, _)| could_start(&first.request)))
+        })
     }
 
     /// Begins a turn. While connections wait to be read, it has half the usual number of calls. Otherwise an overload would build

@@ -45,7 +45,7 @@ pub struct Limits {
 
 impl Limits {
     /// The first limit that keeps a request from starting now.
-    fn check(&self, now: Instant, request: &Request) -> Result<(), Limit> {
+    pub fn check(&self, now: Instant, request: &Request) -> Result<(), Limit> {
         let is_new = request.priority != Priority::Prepaid;
         if is_new && self.left_in_turn <= 0 {
             return Err(Limit::Turn);

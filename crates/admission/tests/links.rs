@@ -209,6 +209,21 @@ fn known_issue_2552_machines_that_are_all_stopped_in_fits_hold_no_commits_back()
     assert_eq!(tally.held, 0, "known issue 2552: commits wait for a delay that they do not cause");
 }
 
+/// The cores are full, and a quiet project's commits wait for them. Another project then asks for threads, on which nothing limits its time.
+#[test]
+#[should_panic(expected = "known issue 5860:")]
+fn known_issue_5860_expensive_requests_give_way_while_commits_wait_for_the_cores() {
+    let threads = |wan: &mut Wan| {
+        let start = |_| wan.regions[0].admit(wan.now, Request::new(Class::Background, Tenant(2)), || ());
+        (0..100).map(start).filter(|it| matches!(it, Decision::Admitted(_))).count()
+    };
+    let mut full = Wan { is_of_cores: true, ..Wan::new() };
+    full.run(5000, 0.5, |_, _| 0);
+    assert!(full.regions[0].waiting(Class::Commit) > 0);
+    let (when_full, when_idle) = (threads(&mut full), threads(&mut Wan::new()));
+    assert!(when_full < when_idle, "known issue 5860: they get {when_full} threads, as on an idle node");
+}
+
 /// Bug 3114. Pings wait for 40 to 60 ms at each of their ends, and no worker is busy enough to count as saturated.
 #[test]
 fn no_commit_is_refused_for_links_that_have_room() {

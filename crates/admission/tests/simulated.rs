@@ -78,12 +78,26 @@ fn one_project_cannot_fill_a_limit_on_bytes_and_a_refusal_names_it() {
     let call = |tenant| Request::new(Class::Call, tenant).holding(50);
     let held = [GREEDY, MODEST].map(|tenant| rig.fill(call(tenant)));
     assert_eq!(held.each_ref().map(Vec::len), [15, 4]);
-    let Decision::Rejected(refusal) = rig.admit(call(GREEDY)) else { panic!("it was not refused") };
+    let answers = rig.pass(millis(4000), Load::default());
+    let [Err(refusal), Err(_)] = &answers[..] else {
+        panic!("the next of each was not refused: {answers:?}")
+    };
     assert!(refusal.to_string().ends_with("(limit: call/bytes)"), "{refusal}");
 
     held.into_iter().flatten().for_each(|grant| rig.controller.release(rig.now, grant));
     assert_eq!(rig.controller.in_progress(Class::Call), 0);
     assert!(matches!(rig.admit(call(GREEDY).holding(5000)), Decision::Admitted(_)), "alone, any size fits");
+}
+
+/// Bug 6930.
+#[test]
+fn a_call_waits_for_memory_without_spinning_its_worker_and_the_gateways_are_told() {
+    let mut rig = Rig::new(Settings { max_request_bytes: Some(1000), ..Settings::default() });
+    let mut held = rig.fill(Request::new(Class::Call, GREEDY).holding(50));
+    assert!(rig.pass(millis(500), Load::default()).is_empty());
+    assert!(rig.controller.is_overloaded() && !rig.controller.wants_turn(Class::Call));
+    rig.controller.release(rig.now, held.remove(0));
+    assert!(matches!(rig.controller.take_decided()[..], [(_, Ok(_))]));
 }
 
 #[test]
@@ -610,6 +624,20 @@ fn what_the_background_threads_may_take_fits_in_a_small_nodes_memory() {
         .iter()
         .sum();
     assert!(held < 256, "one project's threads may take {held} MiB");
+}
+
+/// One project fills every limit on bytes at once, and its threads take what they may. The store and its caches take up to a quarter.
+#[test]
+#[should_panic(expected = "known issue 3083:")]
+fn known_issue_3083_all_limits_together_fit_in_a_small_nodes_memory() {
+    let (mib, workers) = (512, 8);
+    let mut rig = Rig::new(Settings { memory: Memory { mib }, workers, ..Settings::default() });
+    let mut places = |class, bytes| rig.fill(Request::new(class, GREEDY).holding(bytes)).len();
+    let mut mib_of = |classes: [Class; 3]| classes.map(|class| places(class, MIB)).iter().sum::<usize>();
+    let of_requests = workers * mib_of([Class::Call, Class::Forwarded, Class::Commit])
+        + mib_of([Class::LargeCall, Class::LargeCommit, Class::Reply]);
+    let held = of_requests + 64 * places(Class::Background, 0) + 32 * places(Class::LongRead, 0) + mib / 4;
+    assert!(held <= mib, "known issue 3083: one project may take {held} MiB");
 }
 
 /// Bug 5212.

@@ -250,14 +250,14 @@ impl Calendar {
 
     /// The messages must have the numbers from 1 to the counter, each once, and each the one that its sender was told.
     async fn audit_deliveries(&self, session: &mut Session<'_>) -> Result<()> {
-        let (transaction, mut uids) = (session.begin_read_only().await?, rustc_hash::FxHashMap::default());
-        let root = session.lookup(vec![self.root.clone()], Reading::Within(transaction.clone())).await?;
-        let count = root.rows().next().map_or(-1, |row| row.integer("count"));
-        let all = Query::new(self.root.clone(), "Message");
-        session
-            .scan(all, Reading::Within(transaction.clone()), |it| _ = uids.insert(it.id, it.integer("uid")))
-            .await?;
-        session.commit(transaction, Vec::new()).await?;
+        let read = async |session: &mut Session<'_>, within: Reading| {
+            let root = session.lookup(vec![self.root.clone()], within.clone()).await?;
+            let (all, mut uids) =
+                (Query::new(self.root.clone(), "Message"), rustc_hash::FxHashMap::default());
+            session.scan(all, within, |it| _ = uids.insert(it.id, it.integer("uid"))).await?;
+            Ok((root.rows().next().map_or(-1, |row| row.integer("count")), uids))
+        };
+        let (count, uids) = session.read_only(read).await?;
         let mut sorted = Vec::from_iter(uids.values().copied());
         sorted.sort_unstable();
         if !sorted.into_iter().eq(1..=count) {
@@ -319,11 +319,12 @@ impl Calendar {
             self.worker.record.borrow_mut().audited += 1;
             return Ok(self.read_counter(&mut session).await?);
         }
-        let mut present = rustc_hash::FxHashSet::default();
-        let all = Query::new(self.root.clone(), "Event");
-        let transaction = session.begin_read_only().await?;
-        session.scan(all, Reading::Within(transaction.clone()), |event| _ = present.insert(event.id)).await?;
-        session.commit(transaction, Vec::new()).await?;
+        let read = async |session: &mut Session<'_>, within| {
+            let (all, mut present) =
+                (Query::new(self.root.clone(), "Event"), rustc_hash::FxHashSet::default());
+            session.scan(all, within, |event| _ = present.insert(event.id)).await.map(|()| present)
+        };
+        let present = session.read_only(read).await?;
         if self.style == Style::Bookings {
             self.audit_guests(&mut session, &present).await?;
         }

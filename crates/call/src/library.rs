@@ -146,8 +146,9 @@ impl Library {
     }
 
     /// Whether it may name a previous transaction, and run that again, without its program's word. The others are known not to.
+    /// A caller without a name may be any library behind a proxy.
     pub fn may_retry_unasked(self) -> bool {
-        matches!(self, Library::Go | Library::Other)
+        matches!(self, Library::Go | Library::Other | Library::None)
     }
 
     /// Whether it may do so while that transaction's commit is in doubt.

@@ -9,7 +9,7 @@ use prost::Message;
 use quorate_entity::global::GlobalQuery;
 use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
 use quorate_entity::pb::run_aggregation_query_request;
-use quorate_entity::weight::{MAX_DECODED_BYTES, SURELY_LIGHT_BYTES, Weighed};
+use quorate_entity::weight::{Data, MAX_DECODED_BYTES, SURELY_LIGHT_BYTES, Weighed};
 use quorate_entity::{Habits, Invalid, Mutation, ParseError, Read, Scope, pb};
 use quorate_protocol::{GroupId, TxnId};
 use quorate_txn::{Handle, spanning};
@@ -88,6 +88,8 @@ pub struct Sender<'a> {
     pub naming: Option<&'a Naming>,
     /// The right that a gateway's step needs.
     pub access_of_step: Option<Access>,
+    /// It is Quorate's own command line, which must be able to put back any entity that a cluster has held.
+    pub is_command: bool,
 }
 
 /// Decodes and checks a request.
@@ -120,7 +122,7 @@ fn prepare_encoded(
     method: Method,
     bytes: &[u8],
     named: Option<&[u8]>,
-    Sender { grant, habits, naming, access_of_step }: Sender,
+    Sender { grant, habits, naming, access_of_step, is_command }: Sender,
 ) -> Result<Prepared, Status> {
     let (mut others, mut bulk) = (SmallVec::new(), Bulk::new());
     let others = match method.bulk_field() {
@@ -177,7 +179,10 @@ fn prepare_encoded(
             None => Action::Scan(Box::new(Scan::new(scope, request).map_err(invalid)?)),
         },
         Request::BeginTransaction(request) => Action::Begin(request.transaction_options.unwrap_or_default()),
-        Request::Commit(request) => Action::Commit(commit(scope, handle, naming, &request, &bulk)?),
+        Request::Commit(request) => {
+            let may_put_back = is_command && check(Access::Admin).is_ok();
+            Action::Commit(commit(scope, handle, naming, &request, &bulk, may_put_back)?)
+        }
         Request::Index(call) => Action::Index(call),
         Request::Rollback(_) => Action::Rollback,
         Request::AllocateIds(request) => Action::AllocateIds(writable(scope, request.keys, false)?),
@@ -245,18 +250,30 @@ fn check_weight(part: Part, message: &[u8]) -> Result<(), Status> {
     Ok(())
 }
 
+/// Whether this upserts an entity with a property that cannot be split among mutations. Before version 14, masks and transforms could
+/// make one. The bound is above the weight of any entity that can be stored.
+fn is_overgrown(mutation: &[u8]) -> bool {
+    const UPSERT_FIELD: u32 = 6;
+    const PROPERTIES_FIELD: u32 = 3;
+    let mut properties = contents_of(mutation, UPSERT_FIELD).flat_map(|it| contents_of(it, PROPERTIES_FIELD));
+    properties.any(|it| Data::Property.outweighs(it, MAX_DECODED_BYTES / 2))
+        && !Part::Mutation.outweighs(mutation, 8 * MAX_DECODED_BYTES)
+}
+
 fn commit(
     scope: Scope,
     handle: Option<Handle>,
     naming: Option<&Naming>,
     request: &pb::CommitRequest,
     encoded: &[&[u8]],
+    may_put_back: bool,
 ) -> Result<Writes, Status> {
     let transactional = check_mode(request, handle, !encoded.is_empty())?;
     let id = handle.map_or_else(|| TxnId(unguessable()), |handle| handle.id);
     let mut all_are_light = Ok(());
     let light = encoded.iter().copied().take_while(|mutation| {
-        check_weight(Part::Mutation, mutation).map_err(|why| all_are_light = Err(why)).is_ok()
+        (may_put_back && is_overgrown(mutation))
+            || check_weight(Part::Mutation, mutation).map_err(|why| all_are_light = Err(why)).is_ok()
     });
     let first_place = |place: usize| {
         naming.and_then(|it| it.places.get(place)).map_or(place, |&it| u32::from_be_bytes(it) as usize)

@@ -5,7 +5,9 @@ use quorate_entity::pb::key::path_element::IdType;
 use quorate_entity::{Committed, Mutation, Offsets, Outcome, checksum, describe, pb};
 use tonic::{Code, Status};
 
+use crate::effect::{Effect, Failure};
 use crate::errors;
+use crate::library::Library;
 use crate::message::Message;
 
 /// What is known so far of the reply to a commit.
@@ -48,21 +50,31 @@ impl Results {
     }
 
     /// The error of a commit that has failed so. If an id that it has drawn was taken, that is no fault of its program's.
-    pub fn explain(&self, failure: Status) -> Status {
-        let is_taken = |key: &pb::Key| {
-            let Some(IdType::Id(id)) = key.path.last().and_then(|last| last.id_type.as_ref()) else {
-                return false;
-            };
-            // A long key is described only in part, and that part may be another entity's too.
-            let key = describe(key);
-            key.ends_with(&format!("/{id}"))
-                && errors::verdict(Outcome::AlreadyExists { key })
-                    .is_err_and(|it| it.message() == failure.message())
-        };
-        match failure.code() == Code::AlreadyExists && self.keys.iter().flatten().any(is_taken) {
-            true => errors::aborted("the id that was drawn for an incomplete key belongs to another entity"),
-            false => failure,
+    pub fn explain(&self, failure: Status, library: Library) -> Status {
+        if failure.code() != Code::AlreadyExists {
+            return failure;
         }
+        let taken = |key: &pb::Key| {
+            let Some(IdType::Id(id)) = key.path.last()?.id_type else { return None };
+            // A long key is described only in part, and that part may be another entity's too.
+            let key = Some(describe(key)).filter(|it| it.ends_with(&format!("/{id}")))?;
+            errors::verdict(Outcome::AlreadyExists { key }).err()
+        };
+        // The commit may have been split, and have written other groups.
+        for others in [Effect::None, Effect::Possible] {
+            let as_told = |cause| Failure::certain(cause).beside(others).into_status(library);
+            if self
+                .keys
+                .iter()
+                .flatten()
+                .filter_map(taken)
+                .any(|it| as_told(it).message() == failure.message())
+            {
+                let why = "the id that was drawn for an incomplete key belongs to another entity";
+                return as_told(errors::aborted(why));
+            }
+        }
+        failure
     }
 
     /// The highest version among the outcomes.
@@ -121,6 +133,18 @@ mod tests {
             results.add(vec![place], crate::errors::verdict(outcome).unwrap());
         }
         results
+    }
+
+    /// Bug 3057. Other groups may have been written, so the code must not invite the same commit again.
+    #[test]
+    fn a_taken_id_is_not_blamed_on_the_program_in_a_commit_that_was_split() {
+        let results = of_two_groups();
+        let key = describe(results.keys[1].as_ref().unwrap());
+        let taken = errors::verdict(Outcome::AlreadyExists { key }).unwrap_err();
+        let failure = Failure::certain(taken).beside(Effect::Possible).into_status(Library::Go);
+        let told = results.explain(failure, Library::Go);
+        assert_eq!(told.code(), Library::Go.code_for_doubt(), "{told}");
+        assert!(told.message().contains("spans entity groups") && told.message().contains("drawn"), "{told}");
     }
 
     /// Bug 989.

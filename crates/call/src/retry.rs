@@ -38,12 +38,31 @@ pub fn named_by(options: &pb::TransactionOptions) -> Bytes {
 
 impl Previous {
     /// The transaction with this `id`, if it may have written something, and the cluster can tell at the running time `now`.
-    /// Datastore takes the id as a mere hint, so any other id is no error.
-    pub fn of(id: &[u8], database: [&str; 2], now: u64) -> Option<Previous> {
-        let handle = Handle::parse(database, id).ok().filter(|it| !it.read_only)?;
+    /// Datastore takes the id as a mere hint, so any other id is no error. But one that is too old to tell is, if the `library` may be
+    /// retrying it.
+    pub fn of(
+        id: &[u8],
+        database: [&str; 2],
+        now: u64,
+        library: Library,
+    ) -> Result<Option<Previous>, Status> {
+        let Some(handle) = Handle::parse(database, id).ok().filter(|it| !it.read_only) else {
+            return Ok(None);
+        };
         let age = Duration::from_micros(now.saturating_sub(handle.begun));
         let is_of_another_cluster = Duration::from_micros(handle.begun.saturating_sub(now)) > MAX_SKEW;
-        (age < MAX_AGE && !is_of_another_cluster).then_some(Previous { handle, age })
+        if age >= MAX_AGE {
+            Previous::pass_over(library, "it has begun over 25 minutes ago")?;
+        }
+        Ok((age < MAX_AGE && !is_of_another_cluster).then_some(Previous { handle, age }))
+    }
+
+    /// Whether a transaction may begin although its previous one cannot be settled, for this `cause`.
+    pub fn pass_over(library: Library, cause: &str) -> Result<(), Status> {
+        match library.may_retry_blindly() {
+            true => Previous::judge(library, Status::unknown(cause)),
+            false => Ok(()),
+        }
     }
 
     /// The encoded request that settles it.
@@ -91,7 +110,10 @@ mod tests {
         let is_settled = |database, minute, read_only| {
             let (issuer, begun) = (Issuer::Gateway { list: [1; 8] }, minute * MINUTE);
             let terms = Terms { issuer, begun, read_only, read_time: None, secret: [2; 16] };
-            Previous::of(&Handle::new(database, terms).to_bytes(database), mail, now).is_some()
+            let of =
+                |library| Previous::of(&Handle::new(database, terms).to_bytes(database), mail, now, library);
+            assert_eq!(of(Library::Other).is_err(), minute == 75);
+            of(Library::Python).unwrap().is_some()
         };
         assert_eq!([75, 76, 101, 102].map(|it| is_settled(mail, it, false)), [false, true, true, false]);
         assert!(!is_settled(mail, 100, true) && !is_settled(["chat", ""], 100, false));

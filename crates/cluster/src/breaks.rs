@@ -12,6 +12,8 @@ use crate::{ClusterMap, Expiry, SYSTEM_GROUP};
 const SECTION: &str = "breaks";
 /// An older choice counts for its group's whole shard, so that the map stays small.
 const MAX_CHOICES: usize = 1024;
+/// Confirmed clocks differ by no more microseconds than this.
+const MAX_SKEW: u64 = 120_000_000;
 
 /// A section of the map. Its times are in microseconds, as versions are.
 #[derive(Default, Serialize, Deserialize)]
@@ -39,15 +41,18 @@ impl Breaks {
 
     /// Whether a client that has seen a group at the version `known` may have seen writes that its `present` version lacks.
     /// `salvage` is the last that the shard's replica knows of. It knows that before it serves, and the map only later.
+    ///
+    /// A version that is far ahead of `now` may be above the time of any salvage, so that no time tells.
     pub fn doubt(
         &self,
         (shard, salvage): (Shard, Option<Salvage>),
         group: GroupId,
         known: u64,
-        present: u64,
+        (present, now): (u64, u64),
     ) -> bool {
-        let precedes_salvage =
-            salvage.is_some_and(|it| self.lack(shard, it)) || self.has_salvage_after(shard, known);
+        let is_ahead = known > now.saturating_add(MAX_SKEW);
+        let precedes_salvage = salvage.is_some_and(|it| is_ahead || self.lack(shard, it))
+            || self.has_salvage_after(shard, known);
         // A salvage leaves a prefix of the log, but two copies can differ at the same version.
         (precedes_salvage && known != present) || self.choices.get(&group).is_some_and(|&time| known < time)
     }
@@ -114,7 +119,7 @@ mod tests {
         let (mut map, group) = (crate::testing::cluster(1, 1), GroupId([1; 16]));
         let doubts = |map: &ClusterMap, salvage| {
             [(5, 5), (5, 30), (20, 30)].map(|(known, present)| {
-                map.breaks().unwrap().doubt((Shard(0), salvage), group, known, present)
+                map.breaks().unwrap().doubt((Shard(0), salvage), group, known, (present, 30))
             })
         };
         let salvage = Salvage { number: 1, name: 7 };
@@ -123,6 +128,11 @@ mod tests {
             map.note_salvages(&[(Shard(0), salvage)], now).unwrap();
         }
         assert_eq!(doubts(&map, Some(salvage)), [false, true, false]);
+        let ahead = |salvage, present| {
+            map.breaks().unwrap().doubt((Shard(0), salvage), group, 2 * MAX_SKEW, (present, 30))
+        };
+        assert!(ahead(Some(salvage), 3 * MAX_SKEW));
+        assert!(!ahead(Some(salvage), 2 * MAX_SKEW) && !ahead(None, 3 * MAX_SKEW));
         map.note_choice(GroupId([2; 16]), 40).unwrap();
         map.note_choice(group, 15).unwrap();
         assert_eq!(doubts(&map, Some(salvage)), [true, true, false]);

@@ -28,6 +28,11 @@ impl Directory {
         self.1.load()
     }
 
+    /// Whether it has a [notice of a rise](ClusterMap::notice_of_rise) at this running time.
+    pub fn has_notice_of_rise(&self, running: u64) -> bool {
+        self.0.load().notice_of_rise(running).is_some()
+    }
+
     /// Replaces the map. The caller has checked [`ClusterMap::can_follow`], and stored the new one.
     pub fn replace(&self, map: Arc<ClusterMap>) {
         self.1.store(Arc::new(map.offsets()));

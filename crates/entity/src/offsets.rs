@@ -94,7 +94,7 @@ impl Offsets {
     /// The version that a client means by a `read_time`, at a node whose stamps are at `present`. A time that is yet to come can
     /// only be that of a write under a wrong date, or a version that is given in place of its time.
     pub fn version_at(&self, time: u64, present: u64) -> u64 {
-        if time > Offsets::EXACT && !self.is_empty() {
+        if time > Offsets::EXACT {
             return time - Offsets::EXACT;
         }
         let is_reached = |&version: &u64| version <= present.saturating_add(MAX_SKEW);
@@ -102,6 +102,18 @@ impl Offsets {
             .chain(self.as_version(time))
             .find(is_reached)
             .unwrap_or(time.saturating_add(self.present()))
+    }
+
+    /// The same for a read that began when the stamps, had they always had the present offset, were at `began`. A rise since then can
+    /// give its time a later meaning, which it must not follow.
+    pub fn version_since(&self, time: u64, began: u64, present: u64) -> u64 {
+        match self.0.split_last().filter(|(last, _)| last.version() > began) {
+            Some((last, earlier)) => {
+                let earlier = Offsets(earlier.into()).version_at(time, last.after);
+                if earlier <= last.after { earlier } else { self.version_at(time, present) }
+            }
+            None => self.version_at(time, present),
+        }
     }
 
     /// The `read_time` that shows the state at this version again, unless that time has come to mean a later state.
@@ -171,7 +183,8 @@ mod tests {
     #[test]
     fn without_a_rise_a_version_is_its_time() {
         let none = Offsets::default();
-        for it in [0, 1, NOW, NOW + YEAR, Offsets::EXACT + 1, u64::MAX] {
+        assert_eq!(none.version_at(Offsets::EXACT + NOW, NOW), NOW);
+        for it in [0, 1, NOW, NOW + YEAR, Offsets::EXACT] {
             assert_eq!([none.stamp(it), none.time_of(it), none.version_at(it, NOW)], [it; 3]);
             assert_eq!((none.read_time_of(it, NOW), none.times_of((0, it))), (Some(it), (0, it)));
         }

@@ -234,8 +234,8 @@ impl WallClock {
 
     /// The date under these offsets, whether or not it is confirmed.
     pub fn date_under(&self, offsets: &Offsets) -> Date {
-        let time = self.time();
-        Date { time, offset: offsets.present(), stamp: offsets.stamp(time), running: self.running_time() }
+        let (time, running) = (self.time(), self.running_time());
+        Date { time, offset: offsets.present(), stamp: offsets.stamp(time), running, uptime: now().0 }
     }
 
     /// This node's answer to a peer that asks for the time.
@@ -403,15 +403,37 @@ impl Clock {
         let has_dates =
             || self.wall.directory.as_ref().is_some_and(|it| it.map().allows(Feature::VersionOffsets));
         let knows_offset = || self.informed.is_recent(now()) || !has_dates();
-        let stamp = self.stamp_once(knows_offset, deadline).await?;
-        if self.dates.is_usual(stamp) || !has_dates() {
-            return Ok(stamp);
+        let mut has_waited = false;
+        loop {
+            let stamp = self.stamp_once(knows_offset, deadline).await?;
+            if self.has_notice_of_rise() {
+                Box::pin(self.outwait_notice(deadline)).await?;
+            } else if has_waited || self.dates.is_usual(stamp) || !has_dates() {
+                return Ok(stamp);
+            } else {
+                Box::pin(self.outwait_rise(deadline)).await;
+                if let Some(date) = self.wall.confirmed_date() {
+                    Box::pin(self.dates.save(date, 0)).await;
+                }
+                has_waited = true;
+            }
         }
-        Box::pin(self.outwait_rise(deadline)).await;
-        if let Some(date) = self.wall.confirmed_date() {
-            Box::pin(self.dates.save(date, 0)).await;
+    }
+
+    fn has_notice_of_rise(&self) -> bool {
+        self.wall.directory.as_ref().is_some_and(|it| it.has_notice_of_rise(self.wall.running_time()))
+    }
+
+    async fn outwait_notice(&self, deadline: std::time::Instant) -> Result<(), Error> {
+        while self.has_notice_of_rise() {
+            if std::time::Instant::now() >= deadline {
+                let why =
+                    "the clocks have been put right, and versions are about to rise above the wrong date";
+                return Err(Error::Unavailable { why: why.into(), sent: false });
+            }
+            tokio::time::sleep(LOOK_FOR_RISE_EVERY).await;
         }
-        self.confirmed_stamp(deadline).await
+        Ok(())
     }
 
     /// If the clocks have just been put right, waits for the offset to rise. It gives up soon, since the map's shard may be down.

@@ -2,6 +2,9 @@
 //!
 //! A clock that goes back has either been put right or gone wrong. It has been put right if it lands among the times that it has *leapt* over,
 //! and no earlier than it would be without that leap. Only then does the offset rise. Otherwise times that are in use would get a second meaning.
+//!
+//! A stop of the cluster looks like a leap too. But a node that was running has *witnessed* a leap, and knows that no such time has passed.
+//! That one is undone whenever the clock comes back to where it would be without it, even among times that have been used.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -31,6 +34,8 @@ pub struct Date {
     pub stamp: u64,
     /// The cluster's running time, which no wall clock moves.
     pub running: u64,
+    /// The boot clock.
+    pub uptime: u64,
 }
 
 /// A time that a node has used, and the running time at that moment.
@@ -45,6 +50,11 @@ impl Used {
     fn at_least(self, running: u64) -> u64 {
         self.time.saturating_add(running.saturating_sub(self.running) / 1000 * 999)
     }
+
+    /// The time that follows from that one, if the cluster has never stopped.
+    fn at(self, running: u64) -> u64 {
+        self.time.saturating_add(running.saturating_sub(self.running))
+    }
 }
 
 /// What a node stores of the stamps that it has used.
@@ -54,13 +64,25 @@ struct Stamps {
     last: Used,
     /// The clock's longest leaps: from where each began, and to which time it led.
     leaps: Vec<(Used, u64)>,
+    /// From where the leaps began that the node has witnessed, and that have not been undone.
+    witnessed: Vec<Used>,
+    /// When the machine was booted, by the last date that this process has noted, or else by the first that it has seen.
+    #[serde(skip)]
+    booted: Option<u64>,
 }
 
 impl Stamps {
-    fn note(&mut self, Date { time, stamp, running, .. }: Date) {
+    fn note(&mut self, Date { time, stamp, running, uptime, .. }: Date) {
+        let booted = time.saturating_sub(uptime);
+        let has_jumped = self.booted.replace(booted).is_some_and(|it| booted > it.saturating_add(MAX_SKEW));
         if self.highest > 0 && time > self.last.at_least(running).saturating_add(MAX_SKEW) {
             self.leaps.push((self.last, time));
+            if has_jumped {
+                self.witnessed.truncate(MAX_LEAPS - 1);
+                self.witnessed.push(self.last);
+            }
         }
+        self.witnessed.retain(|from| time > from.at(running).saturating_add(MAX_SKEW));
         // After a rise, the times from here on are in use again.
         self.leaps.iter_mut().for_each(|(_, to)| *to = time.min(*to));
         self.leaps.sort_by_key(|&(from, to)| std::cmp::Reverse(to.saturating_sub(from.at_least(running))));
@@ -72,7 +94,9 @@ impl Stamps {
     fn have_been_ahead_of(&self, Date { time, offset, running, .. }: Date) -> bool {
         let undoes =
             |&(from, to): &(Used, u64)| (from.at_least(running).saturating_sub(MAX_SKEW)..to).contains(&time);
-        time.saturating_add(offset).saturating_add(MAX_SKEW) < self.highest && self.leaps.iter().any(undoes)
+        let is_back = |from: &Used| time.abs_diff(from.at(running)) < MAX_SKEW;
+        time.saturating_add(offset).saturating_add(MAX_SKEW) < self.highest
+            && (self.leaps.iter().any(undoes) || self.witnessed.iter().any(is_back))
     }
 }
 
@@ -128,7 +152,8 @@ impl Dates {
 
     /// If the clock that shows this date has been put right, the highest stamp that the node may have used, and for how long it has known.
     pub fn lead_over(&self, date: Date) -> Option<(u64, Duration)> {
-        let (stamps, mut since) = (self.stamps.lock(), self.ahead_since.lock());
+        let (mut stamps, mut since) = (self.stamps.lock(), self.ahead_since.lock());
+        stamps.booted.get_or_insert(date.time.saturating_sub(date.uptime));
         *since = stamps.have_been_ahead_of(date).then(|| since.unwrap_or_else(Instant::now));
         since.map(|since| (stamps.highest.saturating_add(MAX_UNSAVED), since.elapsed()))
     }
@@ -157,10 +182,17 @@ mod tests {
         }
 
         fn date(&self, time: u64) -> Date {
-            Date { time, offset: self.offset, stamp: time + self.offset, running: self.running }
+            let (offset, running) = (self.offset, self.running);
+            Date { time, offset, stamp: time + offset, running, uptime: running }
         }
 
+        /// It is started at this hour.
         fn run_from(&mut self, hour: u64) {
+            self.stamps.booted = None;
+            self.go_on_from(hour);
+        }
+
+        fn go_on_from(&mut self, hour: u64) {
             for minute in 0..60 {
                 self.stamps.note(self.date(hour * HOUR + minute * MINUTE));
                 self.running += MINUTE;
@@ -223,6 +255,18 @@ mod tests {
         assert!(Node::after(&hours).is_put_right_at(202));
     }
 
+    /// Bug 5941.
+    #[test]
+    fn a_witnessed_leap_is_undone_however_long_it_has_lasted_but_only_by_its_own_length() {
+        let mut node = Node::after(&[100]);
+        (103..110).for_each(|hour| node.go_on_from(hour));
+        node.run_from(110);
+        assert_eq!(Vec::from_iter((90..120).filter(|&hour| node.is_put_right_at(hour))), [109]);
+        node.offset = 3 * HOUR;
+        (109..112).for_each(|hour| node.go_on_from(hour));
+        assert!((90..120).all(|hour| !node.is_put_right_at(hour)));
+    }
+
     #[test]
     #[should_panic(expected = "known issue 5940:")]
     fn known_issue_5940_a_clock_that_lands_in_a_long_stop_is_slow() {
@@ -234,7 +278,7 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "known issue 5941:")]
-    fn known_issue_5941_a_date_that_has_lasted_longer_than_its_error_is_absorbed() {
+    fn known_issue_5941_a_date_that_came_with_a_restart_and_has_outlasted_its_error_is_absorbed() {
         assert!(Node::after(&[100, 103, 104, 105]).is_put_right_at(104), "known issue 5941: no rise");
     }
 }

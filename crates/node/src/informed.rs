@@ -1,7 +1,8 @@
 //! For how long a node may have missed changes of the map.
 //!
 //! A node that has missed a rise of the [offset](quorate_entity::Offsets) would stamp its commits far too low. So it stamps none
-//! until it has compared maps with a majority again. See journal/bugs/bug-5943-a-node-that-has-missed-a-rise.md.
+//! unless it has lately compared maps with a majority, and a rise waits that time out for a node that is silent.
+//! See journal/bugs/bug-5943-a-node-that-has-missed-a-rise.md.
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
@@ -11,6 +12,8 @@ use quorate_protocol::{Instant, PerRegion, Quorum, RegionId};
 
 /// A node that has heard no majority for this long refuses writes anyway.
 const VALID_FOR: Duration = Duration::from_secs(5);
+/// A node may stamp for this long after a majority has told it of a map, since the answers may have been as long on their way.
+pub const LONGEST_IGNORANCE: Duration = VALID_FOR.saturating_mul(2);
 
 /// When a node last had a map as new as that of a majority of the regions.
 pub struct Informed {
@@ -84,10 +87,11 @@ mod tests {
         assert!(!after(&[(1, 0, 10), (2, 0, 10)]).is_recent(second(10)));
     }
 
-    /// The others take a second and a half to raise the offset.
     #[test]
-    #[should_panic(expected = "known issue 5943:")]
-    fn known_issue_5943_a_node_that_was_away_for_long_enough_to_miss_a_rise_asks_first() {
-        assert!(!after(&[(1, 0, 0), (2, 0, 0)]).is_recent(second(3)), "known issue 5943: it stamps at once");
+    fn no_answer_lets_a_node_stamp_for_longer_than_a_rise_waits() {
+        for answered in 0..20 {
+            let informed = after(&[(1, 0, answered), (2, 0, answered)]);
+            assert!(!informed.is_recent(second(answered.max(LONGEST_IGNORANCE.as_secs()))));
+        }
     }
 }

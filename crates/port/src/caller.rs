@@ -103,6 +103,7 @@ impl Caller {
             habits,
             naming: errand.and_then(|it| it.naming.as_ref()),
             access_of_step: errand.map(|it| access_for(&it.step)),
+            is_command: self.library == Library::Command,
         }
     }
 

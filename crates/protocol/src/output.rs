@@ -64,6 +64,8 @@ pub struct Turn {
     pub is_chained: bool,
     /// How long its client will wait for the read.
     pub time_left: std::time::Duration,
+    /// That client's region, if it is not this node's.
+    pub visitor: Option<crate::RegionId>,
 }
 
 /// What becomes of a read whose state is not confirmed, at a replica that cannot reach a majority.

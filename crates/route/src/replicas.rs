@@ -49,6 +49,11 @@ pub trait Vantage {
     /// Whether a majority of the regions could take on more work.
     fn do_others_have_room(&self) -> bool;
 
+    /// Whether several regions are known to be saturated.
+    fn are_cores_short(&self) -> bool {
+        false
+    }
+
     /// Whether the sender has measured that the links to other regions are full. A router also learns that from refusals.
     fn are_links_full(&self) -> bool {
         false

@@ -82,9 +82,9 @@ pub struct ReadRequest {
     /// A gateway's limits, from which the router sets that for each attempt.
     #[serde(skip)]
     pub lag_limit: Option<Box<crate::LagLimit>>,
-    /// Whether its client is in another region than the node that has it. It only guides the placement of the group.
+    /// Its client's region, if that is not the region of the node that has it. It only guides the group's placement and turns.
     #[serde(skip)]
-    pub is_visiting: bool,
+    pub visitor: Option<RegionId>,
     /// The stamp of the first gateway or node that has passed it on, and the node whose clock that has read.
     stamp: Option<(NodeId, ReadStamp)>,
     /// The transaction whose intent the read has found at an earlier attempt.
@@ -104,7 +104,7 @@ impl ReadRequest {
             stamp: None,
             max_lag: None,
             lag_limit: None,
-            is_visiting: false,
+            visitor: None,
             behind: None,
             checksum: 0,
         };

@@ -14,7 +14,7 @@ use futures_util::future::LocalBoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use prometheus::{IntCounter, register_int_counter};
-use quorate_admission::{Class, Limit, Rejected};
+use quorate_admission::{Limit, Rejected};
 use quorate_protocol::{NodeId, Quorum, RegionId, RegionSet, Shard, Tenant};
 use tokio::time::{sleep_until, timeout_at};
 
@@ -168,7 +168,8 @@ impl<R: Vantage> Router<R> {
         )
     }
 
-    /// Whether one more node may be asked now. Each node's first turn after a failure is free, unless the way to it is full.
+    /// Whether one more node may be asked now. Each node's first turn after a failure is free, unless it is abroad, and the
+    /// links or the cores are full. A call that one full node has passed on would otherwise go to each of the others.
     fn may_ask<T>(&self, search: &mut Search<T>, node: NodeId) -> bool {
         let (is_hedge, is_abroad) = (!search.running.is_empty(), node.region != self.replicas.region());
         let was_refused = self.links_refused.get().is_some_and(|at| at.elapsed() < LINKS_FULL_FOR);
@@ -177,7 +178,10 @@ impl<R: Vantage> Router<R> {
         if is_hedge && (is_way_full || self.replicas.is_overloaded()) {
             return false;
         }
-        if is_hedge || is_way_full || (is_abroad && search.failed.contains(&node)) {
+        if is_hedge
+            || is_way_full
+            || (is_abroad && (search.failed.contains(&node) || self.replicas.are_cores_short()))
+        {
             if !self.budget.try_spend(Instant::now()) {
                 return false;
             }
@@ -194,8 +198,7 @@ impl<R: Vantage> Router<R> {
         rejected: Rejected,
         attempt: impl Fn(NodeId, bool, Instant) -> F,
     ) -> Result<T, Error> {
-        // Every replica pays for a commit, wherever it is admitted.
-        let may_overflow = (rejected.class != Class::Commit || self.replicas.do_others_have_room())
+        let may_overflow = self.replicas.do_others_have_room()
             && self.overflow_refused.get().is_none_or(|refused| refused.elapsed() >= NO_OVERFLOW_FOR);
         let nearest = || self.candidates(shard).into_iter().rfind(|node| node.region != first.region);
         let Some(neighbour) = may_overflow.then(nearest).flatten() else {

@@ -28,6 +28,9 @@ struct Args {
     /// The number of regions in random runs: 1, 3, 5 or 7.
     #[arg(long, global = true, default_value = "5", value_parser = quorum)]
     regions: Quorum,
+    /// Make random runs longer, and fill them with reboots and old disks.
+    #[arg(long, global = true)]
+    reboots: bool,
 }
 
 fn quorum(count: &str) -> Result<Quorum, String> {
@@ -71,16 +74,18 @@ fn rule(name: &str) -> Result<Rule, String> {
 }
 
 fn main() -> ExitCode {
-    let Args { command, without, threads, regions } = Args::parse();
+    let Args { command, without, threads, regions, reboots } = Args::parse();
+    let draw =
+        |seed| if reboots { Plan::among_reboots(regions, seed) } else { Plan::draw_for(regions, seed) };
     rules::switch_off(without);
     let passed = match command {
         Command::Seeds { count, first, failures, shake } => seeds(
             &Sweep { seeds: first..first + count, threads, without, most_failures: failures },
-            regions,
+            draw,
             shake.as_deref(),
         ),
         Command::Trace { seed, shrink } => {
-            let plan = Plan::draw_for(regions, seed);
+            let plan = draw(seed);
             trace(if shrink { plan.shrink() } else { plan })
         }
         Command::Script { path } => script(&path),
@@ -92,9 +97,8 @@ fn main() -> ExitCode {
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn seeds(sweep: &Sweep, quorum: Quorum, shake: Option<&Path>) -> bool {
-    let findings =
-        shake.map_or_else(|| Ok(sweep.random_runs_for(quorum)), |folder| sweep.shaken_scripts(folder));
+fn seeds(sweep: &Sweep, draw: impl Fn(u64) -> Plan + Sync, shake: Option<&Path>) -> bool {
+    let findings = shake.map_or_else(|| Ok(sweep.planned_runs(draw)), |folder| sweep.shaken_scripts(folder));
     let Ok(findings) = findings.inspect_err(|error| println!("cannot read the scripts: {error}")) else {
         return false;
     };

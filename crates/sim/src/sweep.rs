@@ -44,7 +44,12 @@ impl Sweep {
 
     /// Runs the random plan of each seed, in so many regions.
     pub fn random_runs_for(&self, quorum: Quorum) -> Findings {
-        self.run(|seed| Plan::draw_for(quorum, seed).run(false))
+        self.planned_runs(|seed| Plan::draw_for(quorum, seed))
+    }
+
+    /// Runs the plan that is drawn for each seed.
+    pub fn planned_runs(&self, draw: impl Fn(u64) -> Plan + Sync) -> Findings {
+        self.run(|seed| draw(seed).run(false))
     }
 
     /// Each seed shakes one of the scripts in that folder's folders.

@@ -39,6 +39,17 @@ fn seeds_find_broken_rules_with_one_three_and_seven_regions() {
 }
 
 #[test]
+fn seeds_among_reboots_pass_and_find_a_broken_rule_of_recovery() {
+    for (quorum, count) in [(Quorum::THREE, 100), (Quorum::FIVE, 200), (Quorum::SEVEN, 50)] {
+        let sweep = Sweep { seeds: 0..count, threads: 2, without: None, most_failures: 5 };
+        let findings = sweep.planned_runs(|seed| Plan::among_reboots(quorum, seed));
+        assert!(findings.failures.is_empty(), "{quorum:?}: {:#?}", findings.failures);
+    }
+    let sweep = Sweep { seeds: 0..1000, threads: 2, without: Some(Rule::CopyVotes), most_failures: 1 };
+    assert!(!sweep.planned_runs(|seed| Plan::among_reboots(Quorum::FIVE, seed)).failures.is_empty());
+}
+
+#[test]
 fn scripts_keep_the_promises_when_they_are_shaken() {
     let sweep = Sweep { seeds: 0..2000, threads: 2, without: None, most_failures: 5 };
     let findings = sweep.shaken_scripts("tests/scripts".as_ref()).unwrap();

@@ -36,6 +36,8 @@ pub struct GlobalMemory {
     /// The versions at which groups have stopped being pending. It has all that are above `floor`.
     recent: BTreeSet<(u64, GroupId)>,
     floor: u64,
+    /// The groups that have been noted for their [strays](crate::strays) since the last search of their shard began.
+    pub newly_noted: BTreeSet<GroupId>,
 }
 
 impl GlobalMemory {

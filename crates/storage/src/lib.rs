@@ -37,6 +37,7 @@ mod past;
 mod replay;
 mod restore;
 mod store;
+mod strays;
 mod transfer;
 mod unfinished;
 mod version;

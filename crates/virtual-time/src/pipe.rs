@@ -43,6 +43,11 @@ impl Way {
         self.mended.notify_waiters();
     }
 
+    /// For how long what came now would have to wait.
+    pub fn queue(&self) -> Duration {
+        self.free_at.get().map_or(Duration::ZERO, |at| at.saturating_duration_since(Instant::now()))
+    }
+
     /// Ends when so many units have passed, after all that came before.
     pub async fn carry(&self, units: u64) {
         while self.is_cut.get() {

@@ -60,9 +60,10 @@ impl Worker {
         let time_left = deadline.saturating_duration_since(Instant::now());
         // Only format 6 can check a read that has no version. A client from abroad would hold up the chain.
         let is_chained = is_provisional
-            && !request.is_visiting
+            && request.visitor.is_none()
             && self.shared.directory.map().allows(Feature::TransactionFormat6);
-        Some(Place { driver, group, turn: Turn { txn, entity, is_provisional, is_chained, time_left } })
+        let turn = Turn { txn, entity, is_provisional, is_chained, time_left, visitor: request.visitor };
+        Some(Place { driver, group, turn })
     }
 
     /// The entities that a lookup names, or that a query would find now, if that is quick to tell. Its kind would not do,

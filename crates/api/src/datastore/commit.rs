@@ -97,7 +97,7 @@ impl Call<'_> {
             }
             Ok(())
         };
-        sending.await.map_err(|why| results.explain(why))?;
+        sending.await.map_err(|why| results.explain(why, self.caller.library))?;
         self.report_version(results.version());
         let (now, offsets) = (self.node.stamp(), self.router.offsets());
         let reply =

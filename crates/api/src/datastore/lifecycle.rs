@@ -26,7 +26,7 @@ impl Call<'_> {
         let (read_only, read_time) =
             (is_read_only(&options) || self.is_reader(), quorate_call::options::of_transaction(&options)?);
         if let Some(time) = read_time {
-            Box::pin(self.at_time(time)).await?;
+            Box::pin(self.at_time(None, time)).await?;
         }
         if !read_only {
             self.settle_previous(&options).await?;

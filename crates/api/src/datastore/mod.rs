@@ -203,7 +203,7 @@ impl Datastore {
             let tenant = tenant_of(project.as_bytes());
             quorate_trace::ledger::note_project(tenant, project);
             // Under overload many calls only wait and are refused, so none is decoded before it is admitted.
-            let holds = TASK_BYTES + bytes.len().min(LARGE_CALL_BYTES);
+            let holds = TASK_BYTES + bytes.len().min(LARGE_CALL_BYTES) + room_to_prepare(&bytes);
             let request = Request::new(Class::Call, tenant).holding(holds).costing(1);
             let request = request.with(if ends_a_transaction { Priority::Prepaid } else { priority });
             let is_rollback = method == Method::Rollback && bytes.len() <= MAX_ROLLBACK_BYTES;
@@ -289,7 +289,8 @@ impl Datastore {
         };
         if let Some(permit) = permit.as_mut().filter(|_| large_call.is_none() && prepared.size > SLIGHT_BYTES)
         {
-            permit.grow(prepared.size).map_err(|why| refusal(&self.router, why))?;
+            let unforeseen = prepared.size.saturating_sub(room_to_prepare(bytes));
+            permit.grow(unforeseen).map_err(|why| refusal(&self.router, why))?;
         }
         // The body may have taken minutes to arrive, and the call may have waited to be admitted since.
         let is_snapshot_read = prepared.is_snapshot_read;
@@ -401,6 +402,13 @@ impl Datastore {
 /// The error of a call that this node has refused before it did anything.
 fn refusal(router: &Router, rejected: Rejected) -> Status {
     failed_harmlessly(router.refusal(rejected))
+}
+
+/// What a call is admitted with for its prepared request, which is usually a little larger than the encoded one. While calls wait
+/// for memory they take all that comes free, so a call that needs more after its admission is refused (bug 7070).
+fn room_to_prepare(request: &[u8]) -> usize {
+    let is_counted_by_worker = (SLIGHT_BYTES..LARGE_CALL_BYTES / 2).contains(&request.len());
+    if is_counted_by_worker { request.len() + SLIGHT_BYTES / 2 } else { 0 }
 }
 
 /// If a request that `arrived` as so many bytes is large, takes the permit that counts its memory.

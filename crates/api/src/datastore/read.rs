@@ -67,7 +67,7 @@ impl Call<'_> {
     /// It also marks a read whose client is in another region, and bounds the lag of a gateway's snapshot read.
     pub(super) fn stamped(&self, mut request: ReadRequest) -> ReadRequest {
         request.lag_limit = self.caller.needs.max_lag.map(Box::new);
-        request.is_visiting = self.origin() != Some(self.node.id().region);
+        request.visitor = self.origin().filter(|&region| region != self.node.id().region);
         let Some(stamps) = &self.caller.stamps else { return request };
         let first = self.router.replicas().first_choice(self.node.shard_of(request.group));
         let stamp =
@@ -153,7 +153,7 @@ impl Call<'_> {
         let lock = snapshot.is_none().then_some(lock);
 
         let (how, read) = match handle.read_time {
-            Some(time) => (Box::pin(self.at_time(time)).await?, read),
+            Some(time) => (Box::pin(self.at_time(Some(handle), time)).await?, read),
             _ if handle.read_only => (Consistency::Current, read),
             _ if is_provisional => (Consistency::Provisional(handle.id), read.provisional()),
             _ if self.is_reader() => (Consistency::Current, read.observing()),

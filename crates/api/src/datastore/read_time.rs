@@ -33,16 +33,25 @@ pub const MAX_BYTES: usize = 20;
 impl Call<'_> {
     /// The version that a client means by this `read_time`.
     pub(super) async fn version_at(&self, time: u64) -> u64 {
+        self.version_for(None, time).await
+    }
+
+    /// The same in this transaction, whose time keeps the meaning that it had at its beginning.
+    async fn version_for(&self, handle: Option<Handle>, time: u64) -> u64 {
         // The offset may be about to rise. A node without a confirmed time says so when the version is used.
         if self.node.stamp_if_confirmed().is_some() {
             _ = self.node.stamp_to_use(self.deadline).await;
         }
-        self.router.offsets().version_at(time, self.node.stamp())
+        let (offsets, now) = (self.router.offsets(), self.node.stamp());
+        match handle.map(|it| self.node.running_time().saturating_sub(it.begun)) {
+            Some(age) => offsets.version_since(time, now.saturating_sub(age), now),
+            None => offsets.version_at(time, now),
+        }
     }
 
-    /// The consistency of a read at a client's `read_time`.
-    pub(super) async fn at_time(&self, time: u64) -> Result<Consistency, Status> {
-        self.at(self.version_at(time).await).await
+    /// The consistency of a read at a client's `read_time`, in this transaction.
+    pub(super) async fn at_time(&self, handle: Option<Handle>, time: u64) -> Result<Consistency, Status> {
+        self.at(self.version_for(handle, time).await).await
     }
 
     /// The consistency of a read at this version, which must be of the last hour.
@@ -83,7 +92,7 @@ impl Call<'_> {
     /// The consistency of a transaction's reads of several groups.
     pub(super) async fn consistency_of(&self, handle: Handle) -> Result<Consistency, Status> {
         match handle.read_time {
-            Some(time) => self.at_time(time).await,
+            Some(time) => self.at_time(Some(handle), time).await,
             None => Ok(Consistency::Current),
         }
     }

@@ -19,12 +19,14 @@ impl Call<'_> {
         }
         // The running time is the cluster's only once the node's clock has been confirmed.
         self.stamp().await?;
-        let Some(previous) = Previous::of(&id, self.database, self.node.running_time()) else {
+        let Some(previous) = Previous::of(&id, self.database, self.node.running_time(), self.caller.library)?
+        else {
             return Ok(());
         };
         match previous.handle.issuer {
-            // No node can tell, and a library's own retry goes to the address that its first run went to.
-            Issuer::Gateway { .. } => return Ok(()),
+            Issuer::Gateway { .. } => {
+                return Previous::pass_over(self.caller.library, "it is a gateway's, and this is a node");
+            }
             Issuer::Node { home, .. } if home != self.node.id() && self.caller.library.rolls_back_first() => {
                 return Ok(());
             }

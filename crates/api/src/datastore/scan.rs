@@ -49,8 +49,11 @@ impl Call<'_> {
         let page = page.await.map_err(failed_harmlessly)?;
         let covering = page.version.max(self.node.surely_passed().unwrap_or(0));
         let offsets = self.router.offsets().clone();
+        let is_covered = self.router.is_near(covering) && covering > 0;
+        let is_exact = is_covered && self.node.map().allows(Feature::VersionOffsets);
         let mut end = ScanGroupsResponse {
-            covered_by: if self.router.is_near(covering) { offsets.time_of(covering) } else { 0 },
+            covered_by: if is_covered { offsets.time_of(covering) } else { 0 },
+            exactly_covered_by: if is_exact { Offsets::EXACT + covering } else { 0 },
             version_to_time: if offsets.is_empty() { 0 } else { Offsets::EXACT },
             next: page.next.map(|id| id.0.into()).unwrap_or_default(),
             has_waited,

@@ -310,18 +310,23 @@ fn only_the_same_key_opens_a_backup_however_its_file_was_saved() {
 #[test]
 fn released_backups_are_read_as_they_were_written() {
     let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/fixtures").canonicalize().unwrap();
-    for name in ["12/backup", "12/encrypted-backup", "13/backup", "13/encrypted-backup"] {
-        let key = name.contains("encrypted").then_some(KEY);
-        let (folder, hashes) = (fixtures.join(name), fixtures.join(format!("{name}.txt")));
+    let names = (12..=14).flat_map(|it| [format!("{it}/backup"), format!("{it}/encrypted-backup")]);
+    for name in names {
+        let first_key = name.contains("encrypted").then_some(KEY);
+        let key = if name == "14/encrypted-backup" { Some(&[14; 32][..]) } else { first_key };
+        let (folder, hashes) = (fixtures.join(&name), fixtures.join(format!("{name}.txt")));
         let describe =
             |time: u64, groups| format!("{time} {}\n", blake3::hash(&postcard::to_stdvec(&groups).unwrap()));
         if std::env::var("MAKE_FIXTURE").is_ok_and(|it| it == name) {
-            let mut world = World::new(6, key);
+            let mut world = World::new(6, first_key);
             world.closes = true;
             world.write(15);
             let first = world.complete();
             world.write(15);
             world.round(first + 1);
+            if let Some(key) = key {
+                world.add_key(key);
+            }
             world.write(15);
             let times = (first..=world.complete()).step_by(7);
             fs::write(&hashes, String::from_iter(times.map(|time| describe(time, world.model_at(time)))))

@@ -78,7 +78,7 @@ fn a_mailbox_that_nobody_touches_outlasts_two_retention_periods_and_a_change_of_
 
 /// A round stands for 10 s, so the retention is a week.
 #[test]
-#[ignore = "writes 150,000 files: run it with TMPDIR in memory"]
+#[ignore = "writes 150,000 files, which takes about six minutes of a core: run it with TMPDIR in memory"]
 fn a_weeks_backup_of_a_mostly_idle_store_is_under_three_bases() {
     let mut world = with_mailboxes(None, true, 20_000);
     let base = bytes(&world);

@@ -92,6 +92,14 @@ impl World {
         self.forget_chains();
     }
 
+    /// Goes on in the same folder with a new key.
+    pub fn add_key(&mut self, key: &[u8]) {
+        self.location = Location::new(&self.location.url, Some(key)).unwrap();
+        self.backup.add_key(&self.location).unwrap();
+        self.backup = Backup::open(&self.location).unwrap().into();
+        self.forget_chains();
+    }
+
     pub fn folder(&self) -> &Path {
         self.dir.path()
     }

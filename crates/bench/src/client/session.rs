@@ -87,8 +87,18 @@ impl<'a> Session<'a> {
         self.begin_as(None).await
     }
 
-    pub async fn begin_read_only(&mut self) -> Result<Bytes, Status> {
-        self.begin_as(Some(pb::transaction_options::Mode::ReadOnly(Default::default()))).await
+    /// Reads one state in a read-only transaction, and begins again if that is aborted.
+    pub async fn read_only<T>(
+        &mut self,
+        mut read: impl AsyncFnMut(&mut Self, Reading) -> Result<T, Status>,
+    ) -> Result<T, Status> {
+        self.transact(async |session| {
+            let mode = pb::transaction_options::Mode::ReadOnly(Default::default());
+            let transaction = session.begin_as(Some(mode)).await?;
+            let seen = read(session, Reading::Within(transaction.clone())).await?;
+            session.commit(transaction, Vec::new()).await.map(|_| seen)
+        })
+        .await
     }
 
     async fn begin_as(&mut self, mode: Option<pb::transaction_options::Mode>) -> Result<Bytes, Status> {

@@ -10,7 +10,7 @@ use quorate_lab::Region;
 use super::data::{Flags, Item};
 use super::mailer::Mailer;
 use super::users::Users;
-use crate::client::Reading;
+use crate::client::{Reading, Session};
 
 const KEYS_A_CALL: usize = 100;
 const CALLS_AT_ONCE: usize = 4;
@@ -93,15 +93,15 @@ impl Mailer {
 
     /// A User's unread count must agree with its messages, or part of some transaction is missing.
     async fn recount(&self, region: Region, user: u32) -> Result<()> {
-        let mut session = self.worker.patient_session(region);
-        let transaction = session.begin_read_only().await?;
-        let within = Reading::Within(transaction.clone());
-        let found = session.lookup(vec![self.data.key(user, Item::User)], within.clone()).await?;
-        let (stated, mut counted) = (found.of_kind("User").map_or(0, |row| row.integer("unread")), 0);
-        session
-            .scan(self.data.messages(user), within, |row| counted += i64::from(Flags::read(row).unread))
-            .await?;
-        session.commit(transaction, Vec::new()).await?;
+        let count = async |session: &mut Session<'_>, within: Reading| {
+            let found = session.lookup(vec![self.data.key(user, Item::User)], within.clone()).await?;
+            let (stated, mut counted) = (found.of_kind("User").map_or(0, |row| row.integer("unread")), 0);
+            session
+                .scan(self.data.messages(user), within, |row| counted += i64::from(Flags::read(row).unread))
+                .await?;
+            Ok((stated, counted))
+        };
+        let (stated, counted) = self.worker.patient_session(region).read_only(count).await?;
         if stated != counted {
             self.judge(
                 user,

@@ -41,6 +41,11 @@ impl<'a> GlobalKey<'a> {
         layout::past_index_prefix(row).filter(|rest| rest.first() == Some(&MARK)).map(GlobalKey)
     }
 
+    /// The range in which all of them lie.
+    pub fn all() -> std::ops::Range<Vec<u8>> {
+        vec![MARK]..vec![MARK + 1]
+    }
+
     /// Its columns, and its group.
     pub fn split(self) -> Result<(&'a [u8], GroupId), Corrupt> {
         let split = || {
@@ -83,11 +88,26 @@ pub(super) fn frame(index: &Index, key: &Key, path: &[u8]) -> Result<[ShortBytes
     ])
 }
 
+/// What the keys of a group's rows in such indexes begin with.
+fn row_prefixes<R: Rows>(rows: &R) -> Result<BTreeSet<ShortBytes>, R::Error> {
+    let held = HeadSummary::load(rows)?.indexes.into_iter().filter(|held| held.index.is_global());
+    Ok(held.map(|held| layout::index_prefix(held.number)).collect())
+}
+
+/// Whether a group has a row with this key.
+pub fn has_global_row<R: Rows>(rows: &R, key: GlobalKey) -> Result<bool, R::Error> {
+    for prefix in row_prefixes(rows)? {
+        if rows.get(&[&prefix[..], key.0].concat())?.is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// The keys of a group's first `most` rows in such indexes, from the row `from` on.
 pub fn global_rows<R: Rows>(rows: &R, from: &[u8], most: usize) -> Result<Vec<Vec<u8>>, R::Error> {
-    let held = HeadSummary::load(rows)?.indexes.into_iter().filter(|held| held.index.is_global());
     let mut found = Vec::new();
-    for prefix in BTreeSet::from_iter(held.map(|held| layout::index_prefix(held.number))) {
+    for prefix in row_prefixes(rows)? {
         if found.len() < most {
             try_scan(rows, &(from.max(&prefix).into()..Edge::LAST.under(&prefix)), false, |row, _| {
                 found.push(row.to_vec());

@@ -17,7 +17,7 @@ pub use automatic::{IndexRequest, has_room_for, make_room, wish_for};
 pub use catalog::Catalog;
 pub use check::{drop_indexes, have_followed, wrong_indexes};
 use compact_str::CompactString;
-pub use global::{ALL_PROJECTS, GlobalKey, OUTSIZED, global_rows};
+pub use global::{ALL_PROJECTS, GlobalKey, OUTSIZED, global_rows, has_global_row};
 pub use project::{IndexMessage, IndexedProperty, ProjectIndex, ProjectIndexes};
 pub use row::{Row, follows, revise};
 use serde::{Deserialize, Serialize};

@@ -10,7 +10,7 @@ use crate::build::{aggregation, mutation};
 use crate::generate;
 use crate::replica::{Replica, listing, txn_at};
 
-const VERSIONS: [u32; 3] = [11, 12, 13];
+const VERSIONS: [u32; 4] = [11, 12, 13, 14];
 const ADVICE: &str = "A node executes stored entries again at every start, and stops their groups if the result differs. \
     So transactions of a released format keep their rules, limits and error texts for ever. Put the change under a \
     new format of transaction (docs/formats.md), and never make the fixture again";

@@ -146,7 +146,8 @@ impl Calls {
         if let Some((read_only, read_time)) = begins {
             let terms = Terms { read_time, ..self.draw_terms(nodes, read_only, end).await? };
             if !previous.is_empty()
-                && let Some(previous) = relay::Previous::of(&previous, database, terms.begun)
+                && let Some(previous) =
+                    relay::Previous::of(&previous, database, terms.begun, call.caller.library)?
             {
                 Box::pin(self.settle(&call, previous)).await?;
             }

@@ -22,6 +22,10 @@ const DETOURS_FOR_A_LINK: u32 = 8;
 /// that lives, and the ping behind it too.
 const MAX_BULK_SILENCE: Duration = Duration::from_secs(7);
 
+/// A node that holds commits back keeps up a queue of about this length before itself. A gateway allows for that, or it would
+/// hold back ten reads for each commit that the node could have held.
+const QUEUE_OF_COMMITS: Duration = Duration::from_millis(50);
+
 /// What a link is for.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Lane {
@@ -58,6 +62,8 @@ pub struct State {
     /// Until then, it counts as holding calls back for full links or for a backlog. That says nothing of the other nodes of its
     /// region: of dozens, one is always short of processor time, and links that they share are found full by each.
     pub spares_until: Instant,
+    /// Until then, its links count as full. A backlog of commits alone does not, since its cores may have room for more reads.
+    pub full_until: Instant,
     /// When one of its links was last given a new token.
     pub token_renewed: Instant,
     /// Whether it has ever been connected and healthy.
@@ -235,6 +241,12 @@ impl State {
         if let Some(line) = self.lines.iter_mut().find(|line| Rc::ptr_eq(&line.link, link)) {
             line.wait.add(now, self.health.measure(now.since(line.pinged), pong));
         }
+    }
+
+    /// The most of a round trip that may be put down to the path. While its links are full, little more than the shortest.
+    pub fn longest_path(&self, now: Instant) -> Duration {
+        let way = self.health.way().filter(|_| now < self.full_until);
+        way.map_or(Duration::MAX, |(shortest, _)| shortest + QUEUE_OF_COMMITS)
     }
 
     /// How long calls wait at its slowest worker.

@@ -305,11 +305,18 @@ impl Cluster {
             peer.state.borrow_mut().measure(link, pong, now);
         }
         link.window.borrow_mut().note_hold_up(known.ticked.get() + TICK, now);
-        let longest_path = self.longest_path(peer.id.region, link, now.since(asked));
-        link.window.borrow_mut().note_pong(now, now.since(asked), pong.lag, longest_path);
         if is_sparing {
             peer.state.borrow_mut().spares_until = now + SPARES_FOR;
         }
+        if pong.are_links_full {
+            peer.state.borrow_mut().full_until = now + SPARES_FOR;
+        }
+        // A link cannot tell a queue that many share from a longer path, or from its node's lag, but the node can. If each link
+        // made room for the others' queue, it would grow without end (bug 6930).
+        let longest_path = self.longest_path(peer.id.region, link, now.since(asked));
+        let longest_path = longest_path.min(peer.state.borrow().longest_path(now));
+        let lag = if pong.are_links_full { Duration::ZERO } else { pong.lag };
+        link.window.borrow_mut().note_pong(now, now.since(asked), lag, longest_path);
         if let Some(time) = pong.running_time
             && known.running_time.get().is_none_or(|(_, last)| last <= asked)
             && known

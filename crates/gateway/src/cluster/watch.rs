@@ -28,7 +28,14 @@ const REVIEW_EVERY: Duration = Duration::from_secs(15);
 const HEARTBEAT_IS_LATE: Duration = Duration::from_millis(4250);
 
 /// A node's message, and until when it vouches for heartbeats, if the node has said so.
-type Vouched = (WatchResponse, Option<Instant>);
+type Vouched = (WatchResponse, Option<Limit>);
+
+/// A moment by the gateway's clock, and by the cluster's running time. Only the second goes on while the gateway's machine is paused.
+#[derive(Clone, Copy)]
+struct Limit {
+    uptime: Instant,
+    running: u64,
+}
 
 struct Watch {
     cluster: Rc<Cluster>,
@@ -56,6 +63,8 @@ impl Drop for Running {
 impl Cluster {
     /// Answers an encoded request.
     pub fn watch(self: Rc<Self>, request: Bytes) -> Changes {
+        let cluster = self.clone();
+        let heard = Rc::new(move || cluster.known.running_time.get().map_or(0, |(time, _)| time));
         let watch =
             WatchRequest::parse(request).map_err(|why| failed_harmlessly(why.into())).map(|request| Watch {
                 cluster: self,
@@ -67,23 +76,34 @@ impl Cluster {
             let mut watch = watch?;
             Ok(Some((watch.next().await?, Ok(watch))))
         };
-        with_heartbeats(stream::try_unfold(watch, next).boxed_local(), HEARTBEAT_IS_LATE)
+        with_heartbeats(stream::try_unfold(watch, next).boxed_local(), HEARTBEAT_IS_LATE, heard)
     }
 }
 
 /// Adds a heartbeat whenever no message has come `within` so long, as while the watch changes nodes. If the last message no
 /// longer vouches for one, the watch ends instead.
-fn with_heartbeats(messages: LocalBoxStream<'static, Result<Vouched, Status>>, within: Duration) -> Changes {
-    let next = move |(mut messages, until): (LocalBoxStream<'static, _>, Option<Instant>)| async move {
-        let next: Option<Vouched> = match until {
-            None => messages.try_next().await?,
-            Some(end) => match timeout(within, messages.try_next()).await {
-                Ok(next) => next?,
-                Err(_) if uptime() < end => Some((WatchResponse::default(), until)),
-                Err(_) => return Err(relay::interrupted("no node has taken the watch over in time")),
-            },
-        };
-        Ok(next.map(|(message, until)| ((message, Duration::ZERO), (messages, until))))
+///
+/// `heard` gives the running time in the last pong. Only that shows a pause with all clocks (bug 4734).
+fn with_heartbeats(
+    messages: LocalBoxStream<'static, Result<Vouched, Status>>,
+    within: Duration,
+    heard: Rc<dyn Fn() -> u64>,
+) -> Changes {
+    let next = move |(mut messages, limit): (LocalBoxStream<'static, _>, Option<Limit>)| {
+        let heard = heard.clone();
+        async move {
+            let next: Option<Vouched> = match limit {
+                None => messages.try_next().await?,
+                Some(end) => match timeout(within, messages.try_next()).await {
+                    Ok(next) => next?,
+                    Err(_) if uptime() < end.uptime && heard() < end.running => {
+                        Some((WatchResponse::default(), limit))
+                    }
+                    Err(_) => return Err(relay::interrupted("no node has taken the watch over in time")),
+                },
+            };
+            Ok(next.map(|(message, limit)| ((message, Duration::ZERO), (messages, limit))))
+        }
     };
     stream::try_unfold((messages, None), next).boxed_local()
 }
@@ -150,7 +170,7 @@ impl Watch {
         request: Request<'_>,
     ) -> Result<Vouched, Status> {
         peer.state.borrow_mut().wanted = uptime();
-        let asked = uptime();
+        let (asked, running) = (uptime(), self.cluster.known.running_time.get().map(|(time, _)| time));
         link.used.set(asked);
         let failing = async {
             while !(peer.grade.get().is_failing() && self.has_better_than(peer)) {
@@ -163,7 +183,13 @@ impl Watch {
             () = failing => None,
         };
         match reply {
-            Some(Reply::Changes(message, vouches_for)) => Ok((message, vouches_for.map(|it| asked + it))),
+            Some(Reply::Changes(message, vouches_for)) => {
+                let limit = |lasts: Duration| Limit {
+                    uptime: asked + lasts,
+                    running: running.map_or(u64::MAX, |it| it + lasts.as_micros() as u64),
+                };
+                Ok((message, vouches_for.map(limit)))
+            }
             Some(Reply::Refusal(code, why)) => Err(refusal(code, why)),
             _ => Err(failed_harmlessly(self.cluster.unavailable(false))),
         }
@@ -174,14 +200,27 @@ impl Watch {
 mod tests {
     use super::*;
 
+    /// Which of the first three items are messages, if the node falls silent after vouching for so many seconds. The gateway then
+    /// hears that so many have `passed` in the cluster.
+    async fn shown(vouched: u64, passed: u64) -> Vec<bool> {
+        let limit =
+            Limit { uptime: uptime() + Duration::from_secs(vouched), running: vouched * 1_000_000 + 1 };
+        let messages = stream::iter([Ok((WatchResponse::default(), Some(limit)))]).chain(stream::pending());
+        let heard = Rc::new(move || passed * 1_000_000);
+        let shown = with_heartbeats(messages.boxed_local(), Duration::from_millis(1), heard);
+        shown.take(3).map(|it| it.is_ok()).collect().await
+    }
+
     /// Bug 3504.
     #[tokio::test]
     async fn a_silence_is_filled_with_heartbeats_only_while_a_node_vouches_for_them() {
-        for (seconds, expected) in [(3600, vec![true; 3]), (0, vec![true, false])] {
-            let first = Ok((WatchResponse::default(), Some(uptime() + Duration::from_secs(seconds))));
-            let messages = stream::iter([first]).chain(stream::pending()).boxed_local();
-            let shown = with_heartbeats(messages, Duration::from_millis(1)).take(3).map(|it| it.is_ok());
-            assert_eq!(shown.collect::<Vec<_>>().await, expected);
-        }
+        assert_eq!(shown(3600, 0).await, [true; 3]);
+        assert_eq!(shown(0, 0).await, [true, false]);
+    }
+
+    /// Bug 4734.
+    #[tokio::test]
+    async fn a_gateway_that_hears_that_it_was_paused_with_its_clocks_adds_no_heartbeat() {
+        assert_eq!(shown(3600, 3601).await, [true, false]);
     }
 }

@@ -9,6 +9,8 @@
 //!
 //! A ping also waits for the threads at both ends, if those are short of time. That *hold-up* is no queue, and a smaller window
 //! would not shorten it. So it does not make a ping late, and the window has room for what comes meanwhile.
+//!
+//! Neither a longer path nor the node's lag is believed while the node says that a queue stands before it.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -157,6 +157,7 @@ fn a_list_that_passes_to_another_cluster_forgets_its_name_and_its_transactions()
 fn a_released_list_tells_what_its_gateway_has_sent() {
     assert_released_list_tells("12/commit-list", None);
     assert_released_list_tells("13/commit-list", Some(OWNER));
+    assert_released_list_tells("14/commit-list", Some(OWNER));
 }
 
 const OWNER: ClusterId = ClusterId { creation: 1, identity: Some(1) };

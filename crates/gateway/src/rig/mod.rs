@@ -3,6 +3,7 @@
 //! Each gateway is a real [`Cluster`], with its links, pings and grades. Each `node` is a stand-in that has the real admission
 //! control and a cost for each call, but no data. `load` makes calls, and judges what they are told.
 
+mod crowding;
 mod load;
 mod node;
 mod overload;

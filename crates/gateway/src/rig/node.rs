@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use quorate_admission::{Class, Request as Work, Settings};
-use quorate_call::wire::{self, Head, Pong, Preface, Reply, Request, Welcome};
+use quorate_call::wire::{self, Condition, Head, Pong, Preface, Reply, Request, Welcome};
 use quorate_call::{Answer, Message, Order};
 use quorate_protocol::{Instant, NodeId};
 use quorate_transport::frame::{Connection, Inbox, Outbox};
@@ -32,6 +32,9 @@ const ROUND: Duration = Duration::from_millis(80);
 const READ_ANSWER_BYTES: usize = 1000;
 /// Nothing is read while more than this waits to be sent, as at a real node.
 const MAX_UNSENT_BYTES: usize = 64 << 10;
+/// A real node holds commits back once its pings have queued for so long, and hears no majority after so long.
+const LINKS_FULL: Duration = Duration::from_millis(60);
+const CUT_OFF: Duration = Duration::from_millis(700);
 const TURN: Duration = Duration::from_millis(1);
 
 pub struct Node {
@@ -40,6 +43,8 @@ pub struct Node {
     pub access: Access,
     /// How many calls it has read.
     pub calls: Cell<u64>,
+    /// Whether its workers are hardly ever idle. They then take any queue before their machine for their own lag.
+    pub is_saturated: Cell<bool>,
     shape: Shape,
     workers: Vec<Rc<Worker>>,
     /// It is `None` while the node is dead.
@@ -66,10 +71,20 @@ impl Node {
             spawn_local(worker.clone().take_turns());
             worker
         };
-        let (access, calls, connections, process) = Default::default();
+        let (access, calls, is_saturated, connections, process) = Default::default();
         let workers = (0..shape.workers).map(worker).collect();
-        let node =
-            Node { id, address: address(id), access, calls, shape, workers, connections, process, record };
+        let node = Node {
+            id,
+            address: address(id),
+            access,
+            calls,
+            is_saturated,
+            shape,
+            workers,
+            connections,
+            process,
+            record,
+        };
         node.starve(1.0);
         node.restart();
         Rc::new(node)
@@ -201,7 +216,18 @@ impl Node {
         let (active_workers, is_overloaded) = (self.shape.workers, worker.admission.is_overloaded());
         let (ended, took) = worker.last_turn.get();
         let lag = if uptime().since(ended) <= 2 * took { took } else { Duration::ZERO };
-        Pong { clock: uptime(), running_time: Some(1), active_workers, is_overloaded, lag, ..Pong::default() }
+        // Its pings to its peers would take the same way as its calls.
+        let queue: Duration = self.access.0.iter().map(|way| way.queue()).sum();
+        Pong {
+            clock: uptime(),
+            running_time: Some(1),
+            active_workers,
+            is_overloaded,
+            lag: lag.max(queue * u32::from(self.is_saturated.get())),
+            are_links_full: queue > LINKS_FULL,
+            condition: if queue > CUT_OFF { Condition::CutOff } else { Condition::Well },
+            ..Pong::default()
+        }
     }
 }
 

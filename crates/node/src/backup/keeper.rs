@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::round::{Ask, Progress, writers};
+use super::search::NOT_ALL_SEARCHED;
 use super::tallies::{highest_in, table_of};
 use super::{Answer, Backups, text};
 use crate::Service;
@@ -28,6 +29,8 @@ pub const ROUND_TIMEOUT: Duration = Duration::from_secs(600);
 const RETRY_AFTER: Duration = Duration::from_secs(3);
 /// A region that does not answer, or a node that has given the shard up, may have the entries that the others lack.
 const AWAIT_ENTRIES_FOR: Duration = Duration::from_secs(30);
+/// So may a log that could not be searched. This outlasts a reboot. The backup's end stands still meanwhile, so it cannot be for ever.
+const AWAIT_LOGS_FOR: Duration = Duration::from_secs(300);
 const WARN_AT_LAG: Duration = Duration::from_secs(60);
 
 /// The tasks of a keeper, which end when it is dropped, and what they have heard.
@@ -164,7 +167,7 @@ impl Backups {
     ) -> Progress {
         let mut holders = writers(&self.node.map(), shard);
         let (mut trouble, asked, is_set_back) = (None, self.node.stamp(), known.is_set_back);
-        let (mut has_leftovers, mut searcher, mut given_up) = (true, None, None);
+        let (began, mut has_leftovers, mut searcher, mut given_up) = (Instant::now(), true, None, None);
         for pass in 1..=3 {
             let may_leave_gap = pass == 3;
             let (mut have_left_out, mut reasons) = (Vec::new(), Vec::new());
@@ -207,7 +210,7 @@ impl Backups {
             if reasons.is_empty() {
                 break;
             }
-            let lacked_for = self.note_lack(shard);
+            let lacked_for = self.note_lack(shard, began);
             if pass == 1 {
                 has_leftovers = !self.gather_leftovers(shard).await;
                 // A fixed one might be cut off from the node that has the entries.
@@ -222,10 +225,11 @@ impl Backups {
         Progress { trouble, ..known }
     }
 
-    /// For how long rounds have kept leaving out some group of this shard.
-    fn note_lack(&self, shard: Shard) -> Duration {
+    /// For how long rounds have kept leaving out some group of this shard. The present attempt `began` then, and may have searched for long.
+    fn note_lack(&self, shard: Shard, began: Instant) -> Duration {
         let (mut lacking, now) = (self.lacking.lock(), Instant::now());
-        let lately = lacking.get(&shard).filter(|seen| now - seen.end < AWAIT_ENTRIES_FOR);
+        let lately =
+            lacking.get(&shard).filter(|seen| began.saturating_duration_since(seen.end) < AWAIT_ENTRIES_FOR);
         let since = lately.map_or(now, |seen| seen.start);
         lacking.insert(shard, since..now);
         now - since
@@ -235,7 +239,8 @@ impl Backups {
 /// Whether to give up on entries, after some of the `asked` replicas have left out groups for these reasons.
 fn is_gap_due(reasons: &[String], asked: usize, lacked_for: Duration) -> bool {
     let is_unanimous = reasons.len() == asked && reasons.iter().all(|reason| *reason == reasons[0]);
-    is_unanimous || lacked_for > AWAIT_ENTRIES_FOR
+    let is_log_unread = reasons.iter().any(|reason| reason.contains(NOT_ALL_SEARCHED));
+    is_unanimous || lacked_for > if is_log_unread { AWAIT_LOGS_FOR } else { AWAIT_ENTRIES_FOR }
 }
 
 #[cfg(test)]
@@ -254,10 +259,19 @@ mod tests {
         }
     }
 
+    fn is_silent_node_awaited(seconds: u64) -> bool {
+        !is_gap_due(&["trimmed", NOT_ALL_SEARCHED].map(text), 3, Duration::from_secs(seconds))
+    }
+
+    /// Bug 5344.
+    #[test]
+    fn entries_on_a_node_that_reboots_are_awaited() {
+        assert!(is_silent_node_awaited(40) && is_silent_node_awaited(290));
+    }
+
     #[test]
     #[should_panic(expected = "known issue 5344:")]
-    fn known_issue_5344_entries_on_a_silent_node_are_awaited() {
-        let reasons = ["trimmed", "not all logs could be searched"].map(text);
-        assert!(!is_gap_due(&reasons, 3, Duration::from_secs(40)), "known issue 5344: the backup gets a gap");
+    fn known_issue_5344_entries_on_a_node_that_stays_silent_are_awaited() {
+        assert!(is_silent_node_awaited(400), "known issue 5344: the backup gets a gap");
     }
 }

@@ -22,7 +22,7 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::search::search_logs;
+use super::search::{NOT_ALL_SEARCHED, search_logs};
 use super::{Answer, Backups, text};
 use crate::Node;
 
@@ -399,8 +399,7 @@ impl Round<'_> {
             );
         } else if is_partial {
             // No other replica gives this reason, so the keeper waits.
-            self.trouble =
-                Some(format!("group {group} has entries for which not all logs could be searched"));
+            self.trouble = Some(format!("group {group} has entries for which {NOT_ALL_SEARCHED}"));
         }
         views.into_iter().try_for_each(|view| self.save(view.group(), Some(view), false).map(drop))
     }

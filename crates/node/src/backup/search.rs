@@ -18,7 +18,12 @@ use quorate_storage::{Finds, LogSearch, Standing};
 use super::Backups;
 use crate::{Node, Service};
 
-const SEARCH_TIMEOUT: Duration = Duration::from_secs(15);
+/// A node that takes longer over one step counts as silent.
+const STEP_TIMEOUT: Duration = Duration::from_secs(15);
+/// One that keeps answering gets this long for its whole log. A round may make several searches.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(120);
+/// The end of the reason that a round gives for leaving a group out, if its search was [partial](Found::is_partial).
+pub const NOT_ALL_SEARCHED: &str = "not all logs could be searched";
 /// A search holds no more entries than this.
 const MAX_BYTES: usize = 128 << 20;
 
@@ -67,7 +72,10 @@ pub async fn search_logs(
         while let Some(from) = next {
             search.from = from;
             let question = postcard::to_stdvec(&search).expect("a question is plain data").into();
-            let reply = node.call(member, Service::LogSearch, question, deadline).await.ok()?;
+            let reply = node
+                .call(member, Service::LogSearch, question, deadline.min(Instant::now() + STEP_TIMEOUT))
+                .await
+                .ok()?;
             let finds = postcard::from_bytes::<Option<Finds>>(&reply).ok()??;
             finds.entries.into_iter().for_each(|it| found.lock().add(it));
             next = finds.next;

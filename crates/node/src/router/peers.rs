@@ -78,6 +78,10 @@ impl Vantage for Peers {
         self.worker.do_others_have_room()
     }
 
+    fn are_cores_short(&self) -> bool {
+        self.worker.drivers().any(|driver| driver.look(|host, _| host.are_cores_short()))
+    }
+
     fn are_links_full(&self) -> bool {
         self.worker.admission().are_links_full()
     }

@@ -48,7 +48,7 @@ impl Router {
         match request {
             WorkerRequest::Read { request, is_overflow } => {
                 let mut request = Arc::unwrap_or_clone(request).stamped(self.replicas().me, stamp);
-                request.is_visiting = peer.region != self.replicas().me.region;
+                request.visitor = Some(peer.region).filter(|&region| region != self.replicas().me.region);
                 let (request, mut _permit) = (Arc::new(request), None);
                 let reading = async {
                     _permit = Some(self.admit(forwarded(request.read.tenant()), is_overflow).await?);

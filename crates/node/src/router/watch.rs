@@ -12,12 +12,14 @@ use std::time::Duration;
 use futures_util::future::{LocalBoxFuture, Shared};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
+use quorate_cluster::Directory;
 use quorate_entity::watch::{Change, Sighting, WatchResponse};
-use quorate_protocol::{GroupId, Instant, NodeId, Tenant};
+use quorate_protocol::{GroupId, Instant, NodeId, Shard, Tenant};
 use quorate_route::Vantage;
+use quorate_transport::rpc::Client;
 use quorate_worker::{AttemptError, FeedRequest, WatchQuota, WatchShare, next_heartbeat, uptime};
 use rustc_hash::FxHashMap;
-use tokio::time::{sleep_until, timeout};
+use tokio::time::{sleep_until, timeout, timeout_at};
 
 use super::Router;
 use crate::peer_rpc::WorkerRequest;
@@ -140,11 +142,34 @@ impl Router {
     async fn await_heartbeat(&self, due: tokio::time::Instant) {
         sleep_until(due).await;
         let (began, heard) = self.hearing.take().filter(|&(began, _)| began >= due).unwrap_or_else(|| {
-            let worker = self.worker().clone();
-            (tokio::time::Instant::now(), async move { worker.hear_a_peer().await }.boxed_local().shared())
+            let (worker, peers) = (self.worker().clone(), self.replicas());
+            let (client, directory, me) = (peers.client.clone(), peers.directory.clone(), peers.me);
+            let hearing = async move {
+                if !worker.hear_a_peer().await {
+                    hear_a_holder(&client, &directory, me).await;
+                }
+            };
+            (tokio::time::Instant::now(), hearing.boxed_local().shared())
         });
         self.hearing.set(Some((began, heard.clone())));
         heard.await
+    }
+}
+
+/// A node without shards has no pongs, but the answer to a call shows a pause too. So it asks the other regions for a feed that does not exist.
+async fn hear_a_holder(client: &Arc<Client>, directory: &Directory, me: NodeId) {
+    let question = WorkerRequest::Feed(FeedRequest::Next(0));
+    loop {
+        let (map, deadline) = (directory.map(), std::time::Instant::now() + MAX_SILENCE / 10);
+        let holders = map.holders(Shard(me.number % map.shards().count() as u16));
+        let ask = |&node| timeout_at(deadline.into(), question.ask::<Vec<Sighting>>(client, node, deadline));
+        let answers =
+            FuturesUnordered::from_iter(holders.iter().filter(|it| it.region != me.region).map(ask));
+        if answers.is_empty() || answers.any(async |it| matches!(it, Ok(Err(AttemptError::Elsewhere)))).await
+        {
+            return;
+        }
+        sleep_until(deadline.into()).await;
     }
 }
 

@@ -169,6 +169,19 @@ impl Head {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Digest(pub [u8; 8]);
 
+impl Digest {
+    /// That of the state which a group gets when an operator gives it up, from a `hash` of that state. Half of it marks it as such,
+    /// which is the lasting record of the order. Any other digest has that mark by a chance of one in 2^32.
+    pub fn of_given_up(hash: u64) -> Digest {
+        Digest((hash << 32 | 0x676f_6e65).to_le_bytes())
+    }
+
+    /// Whether it has that mark.
+    pub fn is_of_given_up(self) -> bool {
+        self == Digest::of_given_up(u64::from_le_bytes(self.0) >> 32)
+    }
+}
+
 /// A replica's latest vote in one slot.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Vote {

@@ -204,11 +204,25 @@ impl Accounts {
     /// witness is outvoted only by two executions, unless it has failed to repeat its own execution.
     /// Scripts: divergence/an_operators_choice_outvotes_no_witness, divergence/a_witness_that_fails_its_recheck_is_outvoted
     pub fn outvote(&self, copy: &History) -> Option<Slot> {
-        self.all().find_map(|(_, Account { history, .. })| {
+        self.all().find_map(|(_, account @ Account { history, .. })| {
             let fork = history.fork(copy)?;
+            if self.has_given_up(account, fork) {
+                return Some(fork.differed);
+            }
             let is_outweighed = !self.is_witness(copy, fork) || self.is_executed_twice(history, fork);
             (is_outweighed && self.confirm(history, fork)).then_some(fork.differed)
         })
+    }
+
+    /// Whether the fork is where an operator gave the group up, and a majority has gone on from the empty state. No replica had a
+    /// sound copy then, so the other side is a disk that has missed the order, however well its past was confirmed (bug 5286).
+    fn has_given_up(&self, side: &Account, Fork { differed: slot, .. }: Fork) -> bool {
+        let standing = self.all().filter(|(_, it)| !it.stop.is_some_and(Stop::is_condemned));
+        side.history.installed == slot
+            && side.history.after(slot).is_some_and(Digest::is_of_given_up)
+            && side.confirmed > slot
+            && standing.filter(|(_, it)| it.history.agrees_from(&side.history, slot)).count()
+                >= self.0.quorum().majority()
     }
 
     /// Whether the copy's replica has executed the slots of the fork itself, and has not failed to repeat that.
@@ -259,5 +273,40 @@ impl Accounts {
     pub fn sound(&self) -> RegionSet {
         let is_sound = |account: &Account| account.stop.is_none() && self.refute(&account.history).is_none();
         self.all().filter(|(_, account)| is_sound(account)).map(|(region, _)| region).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Quorum;
+
+    /// The verdicts on an old disk and on the others, of which so many have installed the `empty` state in slot 2.
+    fn verdicts(empty: Digest, holders: usize, confirmed: u64) -> [Option<Slot>; 2] {
+        let account = |installed, confirmed, digests: &[Digest]| Account {
+            history: History { applied: Slot(3), installed: Slot(installed), digests: digests.into() },
+            stop: None,
+            confirmed: Slot(confirmed),
+            assumed: Slot(installed),
+            failed_recheck: None,
+        };
+        let old = account(0, 2, &[3, 2, 1, 0].map(|it| Digest([it; 8])));
+        let new = account(2, confirmed, &[Digest([9; 8]), empty]);
+        let accounts = Accounts(Quorum::FIVE.each(|region| match region.index() {
+            0 => Some(old.clone()),
+            index => (index <= holders).then(|| new.clone()),
+        }));
+        [&old, &new].map(|it| accounts.refute(&it.history))
+    }
+
+    /// Bugs 5286 and 5287.
+    #[test]
+    fn a_majority_that_has_gone_on_from_a_give_up_outvotes_a_disk_from_before_it() {
+        let empty = Digest::of_given_up(7);
+        assert_eq!(verdicts(empty, 3, 3), [Some(Slot(2)), None]);
+        assert_eq!(
+            [verdicts(empty, 2, 3), verdicts(empty, 4, 2), verdicts(Digest([7; 8]), 4, 3)],
+            [[None; 2]; 3]
+        );
     }
 }

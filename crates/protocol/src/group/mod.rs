@@ -492,9 +492,10 @@ impl Group {
             GroupMessage::Interest { reads, for_update } => {
                 self.on_interest(cx, peer.region, reads, for_update)
             }
-            GroupMessage::AskTurn { .. } | GroupMessage::GiveTurn { .. } | GroupMessage::LeaveTurn { .. } => {
-                self.on_turn_message(cx, peer, message)
-            }
+            GroupMessage::AskTurn { .. }
+            | GroupMessage::AskDistantTurn { .. }
+            | GroupMessage::GiveTurn { .. }
+            | GroupMessage::LeaveTurn { .. } => self.on_turn_message(cx, peer, message),
             GroupMessage::Invite { leader } => self.on_invite(cx, leader),
             GroupMessage::Testimony(testimony) => {
                 if self.own_copy().on_testimony(cx, peer, testimony) && testimony.slot > self.learner.heard {

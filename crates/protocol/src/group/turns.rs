@@ -28,6 +28,8 @@ use crate::{
 
 /// How long a client may take from its read to its commit. A direct caller's commit also waits for its referral.
 const PATIENCE: Duration = Duration::from_millis(200);
+/// A turn lasts longer by the round trip to a client in another region, up to this. Other writes of the entity wait meanwhile.
+const LONGEST_DETOUR: Duration = Duration::from_millis(800);
 /// A longer line could not be served within a request's time.
 const MAX_LINE: usize = 2048;
 /// A line counts as overloaded for this long after a place has run out.
@@ -82,6 +84,8 @@ struct Place {
     region: RegionId,
     askers: RegionSet,
     began: Instant,
+    /// The round trip between the first asker and its client.
+    detour: Duration,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -202,13 +206,21 @@ impl Group {
     }
 
     fn ask_for_turn(&mut self, cx: &mut Cx, index: usize) {
-        let Waiter { turn: Turn { txn, entity, is_chained, .. }, began, .. } = self.turns.waiting[index];
+        let Waiter { turn: Turn { txn, entity, is_chained, visitor, .. }, began, .. } =
+            self.turns.waiting[index];
         if is_chained {
             return self.join_chain(cx, entity, Instant::default());
         }
         let (leader, waited_ms) = (self.state.leader, cx.now().since(began).as_millis() as u32);
         self.turns.waiting[index].after = None;
-        self.tell_leader(cx, GroupMessage::AskTurn { txn, entity, leader, waited_ms });
+        // Below version 14 there is no date, and the leader may not understand a detour.
+        // Script: turns/a_turn_lasts_until_a_distant_client_can_commit
+        let detour = cx.env.date.and(visitor).and_then(|region| cx.env.links.round_trip(cx.now(), region));
+        let request = match detour.map(|it| it.as_millis() as u32) {
+            Some(detour_ms) => GroupMessage::AskDistantTurn { txn, entity, leader, waited_ms, detour_ms },
+            None => GroupMessage::AskTurn { txn, entity, leader, waited_ms },
+        };
+        self.tell_leader(cx, request);
     }
 
     fn tell_leader(&mut self, cx: &mut Cx, message: GroupMessage) {
@@ -233,13 +245,18 @@ impl Group {
     }
 
     pub(super) fn on_turn_message(&mut self, cx: &mut Cx, from: NodeId, message: GroupMessage) {
+        let detour = match message {
+            GroupMessage::AskDistantTurn { detour_ms, .. } => Duration::from_millis(detour_ms.into()),
+            _ => Duration::ZERO,
+        };
         match message {
-            GroupMessage::AskTurn { txn, entity, leader, waited_ms } => {
+            GroupMessage::AskTurn { txn, entity, leader, waited_ms }
+            | GroupMessage::AskDistantTurn { txn, entity, leader, waited_ms, .. } => {
                 self.hear_ballot(cx, leader);
                 self.follow_with_turns(cx);
                 let began = cx.now() - Duration::from_millis(waited_ms.into());
                 let askers = RegionSet::NONE.with(from.region);
-                self.join_line(cx, entity, Place { txn, region: from.region, askers, began });
+                self.join_line(cx, entity, Place { txn, region: from.region, askers, began, detour });
             }
             GroupMessage::GiveTurn { txn, after } if is_of_a_region(txn) => {
                 self.turns.give_to_chain(txn, after)
@@ -298,7 +315,8 @@ impl Group {
             if *after <= applied && until.is_none() {
                 let round_trip = cx.env.links.round_trip(now, place.region).unwrap_or_default();
                 let chain = if is_of_a_region(place.txn) { CHAIN_FOR } else { Duration::ZERO };
-                *until = Some(now + round_trip.min(2 * PATIENCE) + chain + PATIENCE);
+                let way = round_trip.min(2 * PATIENCE) + place.detour.min(LONGEST_DETOUR);
+                *until = Some(now + way + chain + PATIENCE);
             }
             if until.is_some_and(|until| until <= now) {
                 cx.env.count(Event::TurnLost);

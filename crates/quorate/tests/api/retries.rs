@@ -64,9 +64,15 @@ async fn a_retry_ends_its_first_run_and_is_refused_only_if_that_may_have_committ
         // Its answer was lost on the way. Libraries that leave retries to their programs may name it all the same.
         let committed = first_run(&client, counter).await;
         commit(committed.clone()).await.unwrap();
-        let refusal = retry(second, RUBY, &committed).await.unwrap_err();
-        assert!(refusal.code() == Code::Unknown && refusal.message().contains("has committed"), "{refusal}");
-        for library in ["", PYTHON, NODE, JAVA] {
+        // A proxy may have hidden Ruby's name.
+        for library in [RUBY, ""] {
+            let refusal = retry(second, library, &committed).await.unwrap_err();
+            assert!(
+                refusal.code() == Code::Unknown && refusal.message().contains("has committed"),
+                "{refusal}"
+            );
+        }
+        for library in [PYTHON, NODE, JAVA] {
             retry(second, library, &committed).await.unwrap();
         }
         assert_eq!(client.get(None, counter).await.unwrap(), 1);
@@ -76,24 +82,15 @@ async fn a_retry_ends_its_first_run_and_is_refused_only_if_that_may_have_committ
     // Until a gateway has run for some seconds, any other gateway's id could be its predecessor's.
     sleep(Duration::from_secs(6)).await;
     retry(&gateways[0], PYTHON, &of_another_gateway().await).await.unwrap();
-    retry(&running.nodes[0], RUBY, &of_another_gateway().await).await.unwrap();
+    retry(&running.nodes[0], PYTHON, &of_another_gateway().await).await.unwrap();
 
-    // The answer was lost with its connection, and a balancer has sent the retry to another gateway.
+    // The answer was lost with its connection, and a balancer has sent the retry to another gateway, or to a node.
     let other = Client::plain(&gateways[1]);
     let committed = first_run(&other, "elsewhere").await;
     other.commit(Some(&committed), &[add("elsewhere", 1)]).await.unwrap();
-    assert_eq!(code(retry(&gateways[0], RUBY, &committed).await), Code::Unknown);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue 6400:")]
-async fn known_issue_6400_a_retry_whose_library_is_hidden_does_not_run_a_committed_transaction_again() {
-    let (_running, gateways) = start().await;
-    let client = Client::plain(&gateways[0]);
-    let committed = first_run(&client, "deposits").await;
-    client.commit(Some(&committed), &[add("deposits", 1)]).await.unwrap();
-    let second_run = retry(&gateways[0], "", &committed).await;
-    assert!(second_run.is_err(), "known issue 6400: the deposit is made again");
+    for elsewhere in [&gateways[0], &running.nodes[0]] {
+        assert_eq!(code(retry(elsewhere, RUBY, &committed).await), Code::Unknown);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -316,7 +316,7 @@ async fn a_kept_store_that_has_the_last_copy_of_a_group_stays_and_can_be_put_bac
     eventually("the group is served", async || read_part(&rig, UsWest, 1).await == entity).await;
 }
 
-/// Bugs 5286 and 5287. The old copy is either replaced, or stops the group until an operator chooses another.
+/// Bugs 5286 and 5287. The old copy is replaced, and needs no operator.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_old_disk_shows_no_current_read_what_has_been_given_up() {
     let rig = with_idle_groups(1, 5000, |_| {}).await;
@@ -347,13 +347,7 @@ async fn an_old_disk_shows_no_current_read_what_has_been_given_up() {
     let is_ready = async || quorate_lab::get(&rig.node(UsEast).endpoint, "/readyz").await.is_ok();
     eventually("it has recovered", async || tokio::join!(is_served(), is_ready()).1).await;
     is_served().await;
-    eventually("all regions serve the same", async || {
-        if rig.status(UsWest).is_some_and(|it| it.stopped_groups.count > 0) {
-            rig.try_command("diverged keep Idle/1 --project test --region us-west");
-        }
-        is_served().await && rig.verifies()
-    })
-    .await;
+    eventually("all regions serve the same", async || is_served().await && rig.verifies()).await;
 }
 
 /// Bug 5380. Nobody has read the group since its blocks went bad.

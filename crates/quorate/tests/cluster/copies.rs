@@ -76,9 +76,11 @@ pub async fn salvage(node: &Machine) {
     let is_lost =
         async || node.order("cluster salvage").await.is_ok_and(|said| said.contains("Lost: shards 0-3."));
     eventually("all shards are lost", is_lost).await;
+    // An order leaves out the shards whose nodes are silent at that moment, so one may not be enough.
     eventually("a salvage ends", async || {
         let said = node.order("cluster salvage --accept-data-loss").await;
-        said.is_ok() || said.is_err_and(|why| why.contains("nothing to salvage"))
+        (said.is_ok() || said.is_err_and(|why| why.contains("nothing to salvage")))
+            && node.order("cluster salvage").await.is_ok_and(|it| it.contains("No shard needs a salvage."))
     })
     .await;
 }

@@ -35,7 +35,7 @@ impl Rig {
         self.demo.dir().join(name).display().to_string()
     }
 
-    fn spawn(&self, line: &str) -> std::process::Child {
+    pub fn spawn(&self, line: &str) -> std::process::Child {
         let mut command = Command::new(BINARY);
         command.args(line.split(' ')).arg("--dir").arg(self.demo.dir());
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()

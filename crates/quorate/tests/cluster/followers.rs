@@ -10,7 +10,7 @@ use crate::rig::{Rig, eventually};
 use crate::serve::{Server, quorate};
 
 /// Writes a message to `Box/1`, and returns its version.
-async fn deliver(client: &Client, id: i64) -> u64 {
+pub async fn deliver(client: &Client, id: i64) -> u64 {
     commit(client, upsert(key(&[("Box", 1), ("Message", id)]))).await.version as u64
 }
 
@@ -22,7 +22,7 @@ async fn commit(client: &Client, mutation: pb::Mutation) -> pb::MutationResult {
 }
 
 /// Whether `Box/1` can tell what it has deleted since a version.
-async fn can_follow(client: &Client, since: u64) -> bool {
+pub async fn can_follow(client: &Client, since: u64) -> bool {
     let root = filter("__key__", Op::HasAncestor, value(pb::value::ValueType::KeyValue(key(&[("Box", 1)]))));
     let filters = vec![root, filter("__version__", Op::GreaterThan, int(since as i64))];
     let filter = Some(join(pb::composite_filter::Operator::And, filters));

@@ -1,5 +1,7 @@
 //! The folders that a released version left when it was killed. `tests/fixtures/*/make_cluster.rs` say what they hold.
 
+mod restored;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::os::linux::net::SocketAddrExt;
@@ -115,7 +117,11 @@ pub async fn take_turn(version: u32) -> UnixDatagram {
 }
 
 fn unpack(version: u32, dir: &Path) {
-    let archive = &format!("{}/../../tests/fixtures/{version}/cluster.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    unpack_archive(&format!("{version}/cluster.tar.gz"), dir);
+}
+
+fn unpack_archive(name: &str, dir: &Path) {
+    let archive = &format!("{}/../../tests/fixtures/{name}", env!("CARGO_MANIFEST_DIR"));
     assert!(Command::new("tar").args(["-xzmf", archive]).current_dir(dir).status().unwrap().success());
 }
 
@@ -127,8 +133,8 @@ fn open_store(data: &Path) -> Store {
 /// has the originals, so this puts the unpacked folders in those notes. A store of version 11 is not opened.
 fn pass_for_originals(dir: &Path) {
     let folders = fs::read_dir(dir).unwrap().map(|node| node.unwrap().path().join("data"));
-    for data in
-        folders.filter(|data| ["12", "13"].iter().any(|it| data.join(format!("state/VERSION-{it}")).exists()))
+    for data in folders
+        .filter(|data| ["12", "13", "14"].iter().any(|it| data.join(format!("state/VERSION-{it}")).exists()))
     {
         let identities = [&data, &data.join("state")].map(|it| file_identity(&it.metadata().unwrap()));
         let (has_served, volume) = (true, None::<()>);
@@ -294,6 +300,11 @@ async fn a_killed_cluster_of_version_13_opens_with_all_that_it_had() {
     assert_opens_with_unfinished_work(13).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_killed_cluster_of_version_14_opens_with_all_that_it_had() {
+    assert_opens_with_unfinished_work(14).await;
+}
+
 async fn assert_opens_with_unfinished_work(version: u32) {
     assert_opens(version, 13 + 3 * WRITERS, async |rig| {
         futures_util::future::join_all((1..=WRITERS).map(|it| assert_settled_and_delivered(rig, it))).await;
@@ -345,6 +356,11 @@ fn the_stores_of_version_13_have_locks_records_and_queued_messages() {
     assert_has_unfinished_work(13);
 }
 
+#[test]
+fn the_stores_of_version_14_have_locks_records_and_queued_messages() {
+    assert_has_unfinished_work(14);
+}
+
 fn assert_has_unfinished_work(version: u32) {
     let dir = tempfile::tempdir().unwrap();
     unpack(version, dir.path());
@@ -371,6 +387,11 @@ async fn an_export_of_version_12_is_imported_whole() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_export_of_version_13_is_imported_whole() {
     assert_export_is_imported(13).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_of_version_14_is_imported_whole() {
+    assert_export_is_imported(14).await;
 }
 
 async fn assert_export_is_imported(version: u32) {

@@ -12,6 +12,7 @@ use tonic::Code;
 use crate::client::pb::mutation::Operation;
 use crate::client::pb::read_options::{ConsistencyType, ReadConsistency};
 use crate::client::{Client, key, pb, put_noise, upsert};
+use crate::open::insist;
 use crate::recovery::{kill, run};
 use crate::rig::{Rig, eventually};
 
@@ -118,6 +119,35 @@ impl Parts {
     }
 }
 
+/// A transaction that has added data while there was room.
+struct EarlyCommit {
+    transaction: prost::bytes::Bytes,
+    mutations: Vec<pb::Mutation>,
+}
+
+impl EarlyCommit {
+    async fn make(client: &Client) -> EarlyCommit {
+        let mutations = vec![put_noise(1, i64::MAX, PART_BYTES)];
+        insist(async || {
+            let transaction = client.begin().await?;
+            client.commit(Some(transaction.clone()), mutations.clone()).await?;
+            Ok(EarlyCommit { transaction, mutations: mutations.clone() })
+        })
+        .await
+    }
+
+    /// Bug 210. A refusal for want of room would say that nothing was written.
+    async fn send_again(&self, client: &Client) {
+        insist(async || {
+            let answer = client.commit(Some(self.transaction.clone()), self.mutations.clone()).await;
+            answer.inspect_err(|error| {
+                assert!(!is_refused(error), "a commit that has applied is told: {error}")
+            })
+        })
+        .await;
+    }
+}
+
 /// Does something for each group at once.
 async fn each(all: &mut [Parts], work: impl AsyncFn(&mut Parts, i64)) {
     join_all(all.iter_mut().zip(1..).map(|(parts, group)| work(parts, group))).await;
@@ -133,7 +163,9 @@ async fn fill_delete_and_resume(dark: Option<Region>) {
     let client = |group: i64| &clients[group as usize % 2];
     let mut all = Vec::from_iter((0..GROUPS).map(|_| Parts::default()));
 
+    let early = EarlyCommit::make(&clients[1]).await;
     each(&mut all, async |parts, group| parts.fill(client(group), group).await).await;
+    early.send_again(&rig.client(UsEast)).await;
     let stored = all.iter().map(|it| it.present.len() * PART_BYTES).sum::<usize>();
     println!("{} MB were stored on each disk of 839 MB", stored / 1_000_000);
     assert!(stored > 350_000_000, "commits are refused on disks that are half empty");

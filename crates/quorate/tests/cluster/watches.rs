@@ -516,3 +516,52 @@ async fn no_heartbeat_lacks_an_old_write_after_a_node_was_paused_with_its_clocks
     assert!(has_paused_in_time, "the heartbeat always came before the pause");
     assert!(!is_stale, "a heartbeat has vouched for a stale version");
 }
+
+/// Bug 4734. Such a node has no pongs to learn of its pause from. Its neighbour stays paused, so that it hears nobody.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_without_shards_that_was_paused_with_its_clocks_sends_no_heartbeat_unheard() {
+    use std::time::Duration;
+
+    let (_scratch, library) = crate::late_writes::build_pausing_clocks(true);
+    let preload = (format!("{UsEast}-2"), "LD_PRELOAD".into(), library.into());
+    let rig = crate::open::three_regions(|options| options.environment = vec![preload]).await;
+    let spare = rig.demo.add_node(UsEast).await.unwrap();
+    let mut watch = crate::open::insist(async || Watch::open(&spare.endpoint, &[0]).await).await;
+    _ = watch.message().await;
+    tokio::time::sleep(Duration::from_millis(3200)).await;
+    for node in [spare.name.clone(), format!("{UsEast}-1")] {
+        rig.inject(Fault::Pause { node }).await;
+    }
+    rig.inject(Fault::Dark { region: UsEast }).await;
+    let was_in_time = timeout(Duration::from_secs(5), watch.0.message()).await.is_err();
+    rig.inject(Fault::Resume { node: spare.name }).await;
+    assert!(!was_in_time || watch.message().await.is_err(), "it has vouched for its version");
+}
+
+/// The gateway is paused before a heartbeat is due, and wakes cut off from its node.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 4734:")]
+async fn known_issue_4734_no_heartbeat_lacks_an_old_write_after_a_gateway_was_paused_with_its_clocks() {
+    use nix::sys::signal::{Signal, kill};
+
+    const PROMISED_LAG: std::time::Duration = std::time::Duration::from_secs(30);
+    let (scratch, library) = crate::late_writes::build_pausing_clocks(true);
+    let server = crate::serve::Server::start(scratch.path(), &[]);
+    let relay = crate::gateways::Relay::to(&server.address).await;
+    let mut command = crate::gateways::command(scratch.path(), &format!("--nodes {}", relay.endpoint));
+    let (gateway, endpoint) = crate::gateways::spawn(command.env("LD_PRELOAD", library)).await;
+    let signal = |signal| kill(nix::unistd::Pid::from_raw(gateway.id().unwrap() as i32), signal).unwrap();
+    let is_stale = crate::open::ever(async |_| {
+        relay.pass_answers(true);
+        let mut watch = crate::open::insist(async || Watch::open(&endpoint, &[0]).await).await;
+        _ = watch.message().await;
+        relay.pass_answers(false);
+        signal(Signal::SIGSTOP);
+        crate::open::insist(async || write(&Client::new(&server.address), 1).await).await;
+        let was_in_time = timeout(PROMISED_LAG, watch.0.message()).await.is_err();
+        signal(Signal::SIGCONT);
+        was_in_time && watch.message().await.is_ok_and(|changes| changes.is_empty())
+    })
+    .await;
+    assert!(!is_stale, "known issue 4734: a heartbeat has vouched for a stale version");
+}

@@ -4,6 +4,7 @@ pub(crate) mod draw;
 mod episode;
 mod heal;
 pub(crate) mod plan;
+mod reboots;
 mod users;
 
 use std::collections::BTreeMap;
@@ -70,6 +71,7 @@ impl Plan {
             .chain(self.bad_blocks())
             .chain(self.far_votes())
             .chain(self.standstills())
+            .chain(self.reboots())
             .collect()
     }
 

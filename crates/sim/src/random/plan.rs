@@ -25,6 +25,8 @@ pub struct Plan {
     pub heal_majority_first: bool,
     /// Whether clocks stand still in it.
     pub has_standstills: bool,
+    /// Whether it was drawn [among reboots](Plan::among_reboots).
+    pub has_reboots: bool,
 }
 
 impl Plan {
@@ -91,6 +93,7 @@ impl Plan {
             episodes: episodes(random, quorum, length),
             heal_majority_first,
             has_standstills,
+            has_reboots: false,
         }
     }
 

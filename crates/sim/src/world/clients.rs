@@ -58,7 +58,14 @@ fn turn_for(write: Write) -> Turn {
     let (txn, entity) = (write.into_txn(0, 0).id, write.keys.0.trailing_zeros());
     let time_left = std::time::Duration::from_millis(if write.value % 16 == 14 { 400 } else { 60_000 });
     let is_chained = write.value >= FIRST_CHAINED && write.value % 2 == 1;
-    Turn { txn, entity, is_provisional: is_chained || write.value % 16 == 15, is_chained, time_left }
+    Turn {
+        txn,
+        entity,
+        is_provisional: is_chained || write.value % 16 == 15,
+        is_chained,
+        time_left,
+        visitor: None,
+    }
 }
 
 impl World {
@@ -112,7 +119,10 @@ impl World {
         self.call(node, |host, now| match ask {
             Ask::Glance(_) => unreachable!("it needs no fresh state"),
             Ask::Read(keys, freshness) => host.read(now, ticket, group, freshness, keys.footprint(), stamp),
-            Ask::Turn(write) => host.take_turn(now, ticket, group, turn_for(write)),
+            Ask::Turn(write) => {
+                let visitor = Some(origin).filter(|&region| region != node.id().region);
+                host.take_turn(now, ticket, group, Turn { visitor, ..turn_for(write) })
+            }
             Ask::Commit(write, padding) => {
                 host.commit(now, ticket, group, write.into_txn(ticket.0, padding), origin, now + patience)
             }

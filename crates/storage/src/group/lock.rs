@@ -144,8 +144,8 @@ impl<'a> GroupLock<'a> {
                 record = None;
                 memory.metadata.damaged.entry(group).or_default().state = state;
                 memory.cache.remove(&group);
-            } else {
-                memory.metadata.damaged.remove(&group);
+            } else if memory.metadata.damaged.remove(&group).is_some() {
+                bytes += memory.note_strays(group);
             }
         }
         if let Some(record) = record.as_ref().filter(|_| !is_beneath_mark) {

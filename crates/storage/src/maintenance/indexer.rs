@@ -24,6 +24,7 @@ use crate::group::write::GroupWrite;
 use crate::group::{scan, undo};
 use crate::memory::usage::Class;
 use crate::parts::Parts;
+use crate::strays::Strays;
 use crate::{Error, Result, View, checkpoint, global};
 
 const MAX_WANTED: usize = 1024;
@@ -53,6 +54,7 @@ pub struct Indexer {
     to_clear: Mutex<VecDeque<(GroupId, Confirmed)>>,
     sweep: Mutex<Sweep>,
     pass: Mutex<global::Pass>,
+    strays: Mutex<Strays>,
 }
 
 /// The pass that brings every group in line with the catalog. It is saved when it begins and ends.
@@ -183,6 +185,7 @@ impl Indexer {
     pub fn step(&self, parts: &Parts) -> Result<bool> {
         let has_worked = self.make_room(parts)?
             | self.clear_undo(parts)?
+            | self.strays.lock().step(parts)?
             | self.pass.lock().step(parts, &self.catalog())?;
         let request = self.wanted.lock().pop_front();
         let Some((group, index)) = request else { return Ok(self.sweep_on(parts)? || has_worked) };

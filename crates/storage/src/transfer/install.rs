@@ -76,8 +76,8 @@ struct Prepared<'a> {
     is_broken: bool,
     write: GroupWrite,
     work: Duration,
-    /// The rows of the old state whose keys are [listed](crate::global).
-    listed: Vec<Vec<u8>>,
+    /// The rows of the old state whose keys are [listed](crate::global), unless reading those has failed.
+    listed: Option<Vec<Vec<u8>>>,
 }
 
 fn prepare<'a>(parts: &'a Parts, group: GroupId, page: &'a Page, source: Source) -> Result<Prepared<'a>> {
@@ -95,10 +95,8 @@ fn prepare<'a>(parts: &'a Parts, group: GroupId, page: &'a Page, source: Source)
     let mut is_small = page.from.is_none() && page.next.is_none();
     let (write, is_broken) = seal::twice(|| write_of(page, &old, staging.as_ref(), &mut is_small))?;
     let is_replaced = page.next.is_none() && !old.record().state.is_damaged;
-    let listed = is_replaced
-        .then(|| quorate_entity::global_rows(&old, &[], usize::MAX).ok())
-        .flatten()
-        .unwrap_or_default();
+    let listed =
+        if is_replaced { quorate_entity::global_rows(&old, &[], usize::MAX).ok() } else { Some(Vec::new()) };
     Ok(Prepared { work: lock.held_for(), lock, page, is_broken, write, listed })
 }
 
@@ -190,7 +188,11 @@ impl Prepared<'_> {
                 return;
             }
             memory.metadata.staged.remove(&group);
-            parts.usage.add(Class::Heavy, memory.list_rows(group, &listed, false) as i64, Duration::ZERO);
+            let bytes = match &listed {
+                Some(rows) => memory.list_rows(group, rows, false),
+                None => memory.note_strays(group),
+            };
+            parts.usage.add(Class::Heavy, bytes as i64, Duration::ZERO);
             // The new state may have other rows under the same digest, and has no history here.
             memory.windows.forget(|hot| *hot == group);
             memory.cache.remove(&group);

@@ -16,11 +16,11 @@ use quorate_protocol::{Digest, Head, Page};
 
 use crate::engine::layout::chain;
 
-/// A state of one page that no execution has led to. Its digest is that of its rows.
+/// The state of a group that is given up, in one page. No execution has led to it, so its digest is that of its rows.
 pub fn whole_state(head: Head, log_digest: u64, rows: &BTreeMap<Vec<u8>, Bytes>) -> Page {
     let rows = Vec::from_iter(rows.iter().map(|(key, value)| (&key[..], &value[..])));
     let hash = rows.iter().fold(log_digest, |hash, (key, value)| chain(chain(hash, key), value));
-    let rows = Content { log_digest, digest: Digest(hash.to_le_bytes()), rows }.pack();
+    let rows = Content { log_digest, digest: Digest::of_given_up(hash), rows }.pack();
     Page { head, from: None, next: None, rows }
 }
 

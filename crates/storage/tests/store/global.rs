@@ -8,6 +8,7 @@ use quorate_protocol::{Disk, Shard};
 use crate::fixture::{Fixture, OPTIONS, deletion, delivery, eventually, group};
 
 const USERS: std::ops::Range<i64> = 1..6;
+const BY_TIME: &str = "indexes: [{kind: Message, properties: [{name: time}]}]";
 
 fn declare(disk: &Fixture, yaml: &str) {
     let mut catalog = Catalog::default();
@@ -33,7 +34,6 @@ fn settled(disk: &Fixture) -> usize {
 
 #[test]
 fn the_listed_keys_follow_writes_restarts_installs_and_the_catalog() {
-    const BY_TIME: &str = "indexes: [{kind: Message, properties: [{name: time}]}]";
     let (mut disk, behind) = (Fixture::new(), Fixture::new());
     for (user, message) in USERS.flat_map(|user| (1..=10).map(move |message| (user, message))) {
         let entry = delivery(user, message, if user == 1 { 300_000 } else { 10 });
@@ -66,4 +66,30 @@ fn the_listed_keys_follow_writes_restarts_installs_and_the_catalog() {
     assert_eq!((settled(&behind), listed(&behind)), (35, listed(&disk)));
     declare(&disk, "");
     assert_eq!(settled(&disk), 0);
+}
+
+/// Bug 6770. The restart comes before the indexer has looked, unless that is quick.
+#[test]
+fn the_keys_of_a_damaged_copy_go_when_it_is_replaced() {
+    for is_restarted in [false, true] {
+        let (peer, mut disk) = (Fixture::new(), Fixture::new());
+        for disk in [&peer, &disk] {
+            declare(disk, BY_TIME);
+            USERS.for_each(|user| (1..=10).for_each(|it| disk.apply(user, delivery(user, it, 10))));
+        }
+        let state = || peer.store.export(group(1), None).unwrap().unwrap();
+        let spoil = |row: &[u8], value: &mut Vec<u8>| value.retain(|_| !quorate_entity::is_entity(row));
+        disk.store.install(group(1), &quorate_storage::rewrite_page(&state(), spoil).unwrap()).unwrap();
+        assert_eq!(settled(&disk), 50);
+        for disk in [&peer, &disk] {
+            (1..=4).for_each(|message| disk.apply(1, deletion(1, message)));
+        }
+        assert_eq!(disk.store.damage().damaged_groups, 1);
+        disk.store.install(group(1), &state()).unwrap();
+        if is_restarted {
+            disk.store.checkpoint().unwrap();
+            disk = disk.reopen();
+        }
+        assert_eq!((settled(&disk), listed(&disk)), (46, listed(&peer)));
+    }
 }

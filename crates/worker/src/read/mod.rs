@@ -109,11 +109,12 @@ impl Worker {
         let shard = group.shard(self.options().protocol.shards);
         let salvage =
             self.driver(self.options().partition_of(group)).look(|host, _| host.replica(shard)?.salvage);
+        let now = self.shared.directory.offsets().stamp(quorate_transport::micros_since_1970());
         self.shared
             .directory
             .map()
             .breaks()
-            .is_none_or(|it| it.doubt((shard, salvage), group, known, reply.version))
+            .is_none_or(|it| it.doubt((shard, salvage), group, known, (reply.version, now)))
     }
 
     /// Admits a read, and plans it.

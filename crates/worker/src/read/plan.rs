@@ -33,7 +33,7 @@ impl ReadPlan {
     /// The plan of a request. If its replica `may_lag_too_much` for it, it reads the newest state.
     pub fn of(request: &ReadRequest, may_lag_too_much: bool) -> ReadPlan {
         let consistency = if may_lag_too_much { Consistency::Newest } else { request.consistency };
-        let current = if request.is_visiting { Freshness::Visiting } else { Freshness::Current };
+        let current = if request.visitor.is_some() { Freshness::Visiting } else { Freshness::Current };
         let (freshness, closing) = match consistency {
             Consistency::Current | Consistency::Newest | Consistency::Reached(_) => (Some(current), None),
             Consistency::Closing(time) => (Some(current), Some(time)),

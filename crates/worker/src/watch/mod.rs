@@ -110,17 +110,20 @@ impl Worker {
         &self.shared.feeds.of_clients
     }
 
-    /// Ends once another region has answered a ping that was sent after this call, or at once if this node has no peers.
+    /// Ends once another region has answered a ping that was sent after this call, or at once with `false` if this node has no peers.
     /// If the node's clocks have stood still before the call, that answer has shown it, and [`uptime`] has made up for it.
-    pub async fn hear_a_peer(&self) {
+    pub async fn hear_a_peer(&self) -> bool {
         let (began, partitions) = (crate::boot_clock(), self.options().partitions);
         let ask = |partition| {
             self.shared
                 .owners
                 .ask(Partition(partition), move |driver| driver.look(|host, _| host.has_heard_since(began)))
         };
-        while join_all((0..partitions).map(ask)).await.into_iter().max().flatten() == Some(false) {
-            sleep(LISTEN_EVERY).await;
+        loop {
+            match join_all((0..partitions).map(ask)).await.into_iter().max().flatten() {
+                Some(false) => sleep(LISTEN_EVERY).await,
+                heard => return heard.is_some(),
+            }
         }
     }
 

@@ -20,7 +20,8 @@ pub fn covering(client: &Client, scans: Vec<ScanGroupsRequest>, uncovered: &mut 
             &ScanGroupsRequest { with_entities: false, ..scan },
             uncovered,
             |page| {
-                time = time.filter(|_| page.covered_by != 0).map(|time| page.covered_by.max(time));
+                let covering = page.exactly_covered_by.max(page.covered_by);
+                time = time.filter(|_| covering != 0).map(|time| covering.max(time));
                 time.is_some()
             },
         )?);

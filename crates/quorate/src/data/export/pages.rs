@@ -10,6 +10,7 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
+use quorate_entity::Offsets;
 use quorate_entity::scan::{ScanGroupsRequest, ScanGroupsResponse, position};
 
 use super::{Chunk, Messages};
@@ -162,7 +163,11 @@ fn read_page(
     for group in page.groups {
         if group.entities.is_empty() {
             let root = group.root.context("the node has listed a group without its key")?;
-            let time = if request.read_time == 0 { 0 } else { group.version + page.version_to_time };
+            let time = match request.read_time {
+                0 => 0,
+                exact if exact > Offsets::EXACT => group.version + Offsets::EXACT,
+                _ => group.version + page.version_to_time,
+            };
             let read = tree::each_batch(client, &root, tree::under(&root, &request.kind), time, |batch| {
                 waiting.extend(batch);
                 take(messages.spare(std::mem::take(&mut waiting))?)

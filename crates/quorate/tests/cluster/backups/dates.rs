@@ -12,6 +12,7 @@ use tokio::task::block_in_place;
 use super::faults::{URL, micros_now};
 use super::{Desk, Running, now};
 use crate::client::{key, upsert};
+use crate::followers::{can_follow, deliver};
 use crate::leases::libfaketime;
 use crate::read_time::clocks::BEYOND_ANY_OFFSET;
 use crate::rig::{BINARY, eventually};
@@ -231,4 +232,39 @@ async fn a_date_that_is_put_right_in_two_steps_leaves_true_times() {
     let (time, state) = (now(), desk.run("quorate export"));
     desk.run("quorate delete User/2 && quorate backup wait");
     assert_eq!(desk.restored(&format!("{url} --time {time}")), state);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 2222:")]
+async fn known_issue_2222_a_backup_keeps_no_update_time_at_a_date_beyond_any_offset() {
+    let desk = Desk::after_running_ahead(BEYOND_ANY_OFFSET, "quorate put User/1 && quorate backup wait");
+    let (_server, client) = (desk.serve(""), desk.client("quorate-data"));
+    desk.run("quorate backup wait");
+    let written = client.commit(None, vec![upsert(key(&[("User", 2)]))]).await.unwrap();
+    let time = written.mutation_results[0].update_time.unwrap();
+    assert!(
+        time.seconds as u64 <= micros_now() / 1_000_000,
+        "known issue 2222: a new group has the time {time}"
+    );
+}
+
+/// Both clusters are written three years after the restore, which is more than any restore adds to its versions.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 3055:")]
+async fn known_issue_3055_a_restored_cluster_refuses_its_originals_versions_for_good() {
+    let mut desk = Desk::new();
+    let (original, url) = (desk.serve(""), desk.url());
+    deliver(&desk.client("quorate-data"), 1).await;
+    desk.run(&format!("quorate backup start --to {url} && quorate backup wait && quorate backup stop"));
+    let restored = desk.serve(&format!("--dir new --restore-from {url}"));
+    deliver(&desk.client("new"), 2).await;
+    drop((original, restored));
+
+    let original = desk.serve_ahead("+3y");
+    let foreign = deliver(&desk.client("quorate-data"), 3).await;
+    drop(original);
+    desk.run("mv quorate-data old && mv new quorate-data");
+    let (_restored, client) = (desk.serve_ahead("+3y"), desk.client("quorate-data"));
+    assert!(deliver(&client, 4).await > foreign);
+    assert!(!can_follow(&client, foreign).await, "known issue 3055: the follower keeps the original's write");
 }

@@ -393,3 +393,24 @@ async fn an_entity_that_has_outgrown_a_mutation_comes_back() {
     };
     assert_eq!(comes_back(grow).await, [true; 2]);
 }
+
+/// Bug 5285. Before version 14, masks could make such a property.
+#[test]
+fn an_entity_with_a_property_that_has_outgrown_a_mutation_comes_back() {
+    use serde_json::json;
+    let desk = Desk::new();
+    let (_server, url) = (desk.serve(""), desk.url());
+    let point = |n: i64| json!({ "entityValue": { "properties": { "v": { "integerValue": n.to_string() } } }, "excludeFromIndexes": true });
+    let points = json!({ "arrayValue": { "values": Vec::from_iter((0..40_000).map(point)) } });
+    let chart =
+        json!({ "key": { "path": [{ "kind": "User", "id": "1" }] }, "properties": { "points": points } });
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, format!("{chart}\n")).unwrap();
+    desk.run(&format!("quorate import {} --project test", file.path().display()));
+    let all = desk.run("quorate export --project test");
+    assert_eq!(all.matches("integerValue").count(), 40_000);
+    desk.run(&format!("quorate backup start --to {url} && quorate backup wait && quorate backup stop"));
+    desk.run("quorate delete --project test --recursive User/1");
+    desk.run(&format!("quorate restore --group User/1 --from {url} --apply --discard-newer --project test"));
+    assert!(desk.run("quorate export --project test") == all);
+}

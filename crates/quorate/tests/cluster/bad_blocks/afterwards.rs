@@ -1,4 +1,4 @@
-//! The known issues of a restart soon after a group is given up.
+//! A restart soon after a group is given up.
 
 use std::process::Command;
 use std::time::Duration;
@@ -22,33 +22,31 @@ async fn with_a_lost_group() -> Rig {
     rig
 }
 
+/// Bug 5287. Only some runs kill the node in time for it to lose its mark of damage.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 5287:")]
-#[ignore = "it meets the race in only half of its runs"]
-async fn known_issue_5286_and_5287_a_node_that_has_missed_a_give_up_stops_no_group() {
-    let stops = ever(async |_| {
-        let rig = with_a_lost_group().await;
-        let saved = rig.node(UsCentral).data.join("diverged");
-        let mut command = Command::new(BINARY);
-        let mut command = command.args(GIVE_UP.split(' ')).arg("--dir").arg(rig.demo.dir()).spawn().unwrap();
-        let has_saved = || std::fs::read_dir(&saved).is_ok_and(|mut it| it.next().is_some());
-        while !has_saved() && command.try_wait().unwrap().is_none() {
-            sleep(Duration::from_millis(1)).await;
-        }
-        sleep(Duration::from_millis(30)).await;
-        to_nodes(&rig, &[UsCentral], |node| Fault::Kill { node }).await;
-        let is_given_up = tokio::task::block_in_place(|| command.wait()).unwrap().success();
-        rig.mend().await;
-        for _ in (0..40).filter(|_| is_given_up) {
-            _ = rig.client(UsCentral).lookup(STRONG, vec![key(&[("Idle", 1), ("Part", 1)])]).await;
-            if rig.status(UsEast).is_some_and(|it| it.stopped_groups.count > 0) {
-                return true;
-            }
-            sleep(Duration::from_millis(100)).await;
-        }
-        false
-    });
-    assert!(!stops.await, "known issue 5287: the group has stopped");
+async fn a_node_that_has_crashed_during_a_give_up_needs_no_operator() {
+    let rig = with_a_lost_group().await;
+    let saved = rig.node(UsCentral).data.join("diverged");
+    let mut command = Command::new(BINARY);
+    let mut command = command.args(GIVE_UP.split(' ')).arg("--dir").arg(rig.demo.dir()).spawn().unwrap();
+    let has_saved = || std::fs::read_dir(&saved).is_ok_and(|mut it| it.next().is_some());
+    while !has_saved() && command.try_wait().unwrap().is_none() {
+        sleep(Duration::from_millis(1)).await;
+    }
+    sleep(Duration::from_millis(30)).await;
+    to_nodes(&rig, &[UsCentral], |node| Fault::Kill { node }).await;
+    let is_given_up = tokio::task::block_in_place(|| command.wait()).unwrap().success();
+    rig.mend().await;
+    if !is_given_up {
+        eventually("it is given up", async || rig.try_command(GIVE_UP).status.success()).await;
+    }
+    let part = || vec![key(&[("Idle", 1), ("Part", 1)])];
+    assert!(insist(async || rig.client(UsCentral).lookup(STRONG, part()).await).await.is_empty());
+    let stops_none = |region| rig.status(region).is_some_and(|it| it.stopped_groups.count == 0);
+    eventually("all regions serve the same", async || {
+        rig.verifies() && Region::ALL.into_iter().all(stops_none)
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

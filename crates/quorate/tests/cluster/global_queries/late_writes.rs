@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::client::{key, pb, upsert};
 use crate::leases::FakeClock;
-use crate::open::{all_of, insist, three_regions};
+use crate::open::{all_of, ever, insist, three_regions};
 use crate::recovery::to_nodes;
 use crate::released;
 use crate::rig::Rig;
@@ -85,6 +85,36 @@ async fn a_commit_that_a_query_has_missed_never_applies_after_a_fast_clock_has_r
     };
     let late = late_commits_after(close_early, rig, &REGIONS[..3], &[]).await;
     assert_eq!(late, 0, "failed commits applied after a query had missed them");
+}
+
+/// The leader begins to close the present time when nobody hears it any more. The other two regions restart with clocks that are off `by` so much.
+async fn late_commits_after_an_unheard_close(by: &str) -> usize {
+    let clock = FakeClock::new();
+    let others = ["us-central-1", "us-west-1"];
+    let rig = three_regions(|options| others.iter().for_each(|it| clock.give_to(it, options))).await;
+    let close_unheard = async |rig: &Rig| {
+        // For ten seconds after a close of a recent time, every region's floor follows the date.
+        sleep(Duration::from_secs(12)).await;
+        rig.inject(Fault::Dark { region: UsEast }).await;
+        let at = Some(pb::read_options::ConsistencyType::ReadTime(SystemTime::now().into()));
+        _ = timeout(Duration::from_millis(100), rig.client(UsEast).query(at, all_of("Late"))).await;
+        clock.set(by);
+    };
+    late_commits_after(close_unheard, rig, &REGIONS[..3], &[]).await
+}
+
+/// Bug 3092.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_commit_that_a_query_has_missed_never_applies_after_a_close_that_nobody_has_heard() {
+    let late = late_commits_after_an_unheard_close("+0").await;
+    assert_eq!(late, 0, "failed commits applied after a query had missed them");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 3092:")]
+async fn known_issue_3092_a_commit_that_a_query_has_missed_never_applies_beside_slow_clocks() {
+    let has_applied = ever(async |_| late_commits_after_an_unheard_close("-100").await > 0).await;
+    assert!(!has_applied, "known issue 3092: failed commits applied after a query had missed them");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -120,3 +120,87 @@ async fn a_node_that_has_slept_through_a_rise_stamps_under_the_new_offset() {
     let (after, ()) = tokio::join!(new_group, rig.inject(resume));
     assert!(after.mutation_results[0].version > before.version && has_true_time(&after.mutation_results[0]));
 }
+
+/// Bug 5943. The node has joined under the wrong date, and so expects no rise. Its slow link keeps its map behind, and its lease good.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_hears_of_a_rise_late_stamps_under_the_new_offset() {
+    let (rig, clock) = ahead_by("+1y").await;
+    let spare = rig.demo.add_node(UsWest).await.unwrap();
+    let (east, late) = (rig.client(UsEast), Client::new(&spare.endpoint));
+    for client in [&east, &late] {
+        insist(async || client.commit(None, vec![set("A", 1, 0)]).await).await;
+    }
+    rig.inject(Fault::Slow { region: UsWest, ms: 3000 }).await;
+    clock.set("+0");
+    follow_clocks(&east).await;
+    let before = commit(&east, &[set("A", 1, 1)]).await;
+
+    let in_group = async |id| insist(async || late.commit(None, vec![set("B", id, 0)]).await).await;
+    let heal = async {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        rig.inject(Fault::Heal).await
+    };
+    let (commits, ()) = tokio::join!(futures_util::future::join_all((1..=8).map(in_group)), heal);
+    assert!(commits.iter().all(|it| it.mutation_results[0].version > before.version), "{commits:?}");
+    let stored = insist(async || east.query(None, all_of("B")).await).await.entity_results;
+    let is_true = |time| SystemTime::try_from(time).unwrap() < SystemTime::now() + Duration::from_secs(2);
+    assert!(stored.len() == 8 && stored.iter().all(|it| is_true(it.update_time.unwrap())), "{stored:?}");
+}
+
+/// Bug 5940. It takes a time that the wrong date has leapt over, and goes on until that has really come. It may then be refused.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_read_only_transaction_keeps_its_state_when_its_time_comes_again() {
+    let (rig, clock) = ahead_by("+10m").await;
+    let east = rig.client(UsEast);
+    insist(async || east.commit(None, vec![set("A", 1, 1)]).await).await;
+    let time = SystemTime::now() + Duration::from_secs(15);
+    let only = pb::transaction_options::ReadOnly { read_time: Some(time.into()) };
+    let options = pb::TransactionOptions { mode: Some(pb::transaction_options::Mode::ReadOnly(only)) };
+    let transaction = insist(async || east.begin_with(options.clone()).await).await;
+    let read = async |id| sum(&east, ConsistencyType::Transaction(transaction.clone()), "A", [id]).await;
+    assert_eq!(insist(async || read(2).await).await, 0);
+    clock.set("+0");
+    follow_clocks(&east).await;
+    tokio::time::sleep(time.duration_since(SystemTime::now()).unwrap_or_default()).await;
+    let later = read(1).await;
+    assert!(later.as_ref().map_or_else(|it| it.message().contains("put right"), |&it| it == 0), "{later:?}");
+}
+
+/// Bug 5940. The export is interrupted under a wrong date, and goes on once that date has come. It may then be refused.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_keeps_its_state_when_its_time_comes_again() {
+    let (rig, clock) = ahead_by("+10m").await;
+    let east = rig.client(UsEast);
+    let mail = Client::of("mail", &rig.node(UsEast).endpoint);
+    let write_all = async |state| {
+        for id in 1..=12 {
+            let values = [("body", build::filler(900_000)), ("state", build::int(state))];
+            insist(async || mail.commit(None, vec![build::upsert(&format!("List/{id}"), &values)]).await)
+                .await;
+        }
+    };
+    write_all(1).await;
+    let file = rig.save("out", "");
+    let command = format!("export --project mail --output {file}");
+    // Each page then takes long enough for the export to be caught after its first.
+    rig.inject(Fault::Slow { region: UsWest, ms: 1000 }).await;
+    let mut export = rig.spawn(&format!("{command} --via us-west"));
+    eventually("it has a bookmark", async || std::fs::exists(format!("{file}.resume")).unwrap()).await;
+    export.kill().unwrap();
+    export.wait().unwrap();
+    rig.mend().await;
+
+    clock.set("+0");
+    follow_clocks(&east).await;
+    write_all(2).await;
+    clock.set("+20m");
+    eventually("that date has come", async || {
+        let written = east.commit(None, vec![set("A", 1, 1)]).await;
+        written.is_ok_and(|it| !has_true_time(&it.mutation_results[0]))
+    })
+    .await;
+    let resumed = rig.try_command(&format!("{command} --resume --via us-east"));
+    let (text, said) = (std::fs::read_to_string(file).unwrap(), String::from_utf8_lossy(&resumed.stderr));
+    let counts = [1, 2].map(|state| text.matches(&format!(r#""integerValue":"{state}""#)).count());
+    assert!(counts == [12, 0] || said.contains("can no longer be read"), "{counts:?}: {said}");
+}
