@@ -233,8 +233,9 @@ impl Backup {
             Appended((dating, has_all_gaps)),
             Appended(offsets),
             Appended(policies),
+            Appended(garbage),
         ) = read(&self.bucket, name, &self.seal(name))?.ok_or_else(missing)?;
-        Ok(Tally { exceptions, serial, dating, has_all_gaps, offsets, policies, ..tally })
+        Ok(Tally { exceptions, serial, dating, has_all_gaps, offsets, policies, garbage, ..tally })
     }
 
     /// The numbers of the tallies in [`WAITS`], in order. Each has all that the one before it says.
@@ -286,6 +287,7 @@ impl Backup {
                 tally.has_all_gaps,
                 &tally.offsets,
                 &tally.policies,
+                &tally.garbage,
             ))
         };
         let put = |tally: &Tally| {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
+use std::{fs, io};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -41,7 +42,7 @@ impl Bucket {
         bucket.client().map(drop).map(|()| bucket)
     }
 
-    fn is_folder(&self) -> bool {
+    pub fn is_folder(&self) -> bool {
         self.url.starts_with("file:")
     }
 
@@ -141,6 +142,17 @@ impl Bucket {
         self.read(name, get).await?.ok_or_else(|| self.damaged(name, "is missing"))
     }
 
+    /// Up to so many of a file's first bytes, unless it is missing. It tries once, and any task may wait for it.
+    pub async fn start_of(&self, name: &str, bytes: u64) -> Result<Option<Bytes>> {
+        let (client, path) = (self.client()?, self.path(name));
+        match self.link.carry(0, client.get_range(&path, 0..bytes)).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            // No range of an empty file can be read.
+            Err(_) if self.link.carry(0, client.head(&path)).await.is_ok_and(|it| it.size == 0) => Ok(Some(Bytes::new())),
+            read => read.map(Some).map_err(|it| self.explain(name, it)),
+        }
+    }
+
     pub fn put(&self, name: &str, parts: Vec<Bytes>, mode: PutMode) -> Result<()> {
         let (path, payload) = (self.path(name), PutPayload::from_iter(parts));
         self.call(payload.content_length() as u64, self.client()?.put_opts(&path, payload, mode.into()))
@@ -165,6 +177,30 @@ impl Bucket {
             file: format!("{}/{folder}", self.url),
             why: "it cannot be listed".into(),
         })
+    }
+
+    /// Deletes what interrupted writes have left of the files with numbers up to `last`. In a folder, the library writes `NAME#1`
+    /// and then gives that its name. It neither lists nor deletes such a file.
+    pub fn delete_unfinished(&self, folder: &str, last: u64) -> Result<()> {
+        if !self.is_folder() {
+            return Ok(());
+        }
+        let is_doomed = move |name: &str| {
+            name.split_once('#').is_some_and(|(number, _)| number.parse().is_ok_and(|it: u64| it <= last))
+        };
+        let unless_gone = |error: io::Error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) };
+        let delete = move |path| {
+            fs::read_dir(path)?.try_for_each(|file| match file? {
+                file if file.file_name().to_str().is_some_and(is_doomed) => fs::remove_file(file.path()).or_else(unless_gone),
+                _ => Ok(()),
+            })
+        };
+        let deleting = async {
+            let path = LocalFileSystem::new().path_to_filesystem(&self.path(folder))?;
+            let deleted = tokio::task::spawn_blocking(move || delete(path).or_else(unless_gone)).await?;
+            deleted.map_err(|error| object_store::Error::Generic { store: "folder", source: error.into() })
+        };
+        self.call(0, deleting).map_err(|it| self.explain(folder, it))
     }
 
     /// Deletes files of a folder. It is no error if they are gone already.

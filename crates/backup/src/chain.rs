@@ -16,10 +16,11 @@ use rustc_hash::FxHashMap;
 
 use crate::backup::unless_damaged;
 use crate::format::{Base, Chapter, Footnote, Index, Listing, Piece, Sweep};
+use crate::garbage::Changes;
 use crate::increment::{self, BLOCK_BYTES, Filling, Increment};
 use crate::link::block_on;
 use crate::stretch::{LATEST, Stretch};
-use crate::{Backup, Error, MAX_SKEW_MICROS, Result, TallyFile};
+use crate::{Backup, Error, Garbage, MAX_SKEW_MICROS, Result, TallyFile};
 
 /// A file is made in memory, because only a single request can create it on condition that it is absent.
 const MAX_FILE_BYTES: usize = 32 << 20;
@@ -28,6 +29,8 @@ const MAX_FILE_BYTES: usize = 32 << 20;
 const MAX_LATER_FILES: u64 = 65_536;
 /// Entries of up to this much are not worth a new base, however small the shard is.
 const MIN_LATER_BYTES: u64 = 64 << 20;
+/// A shard's files are listed this often in a retention period, in case a delete has failed or a late write has left one.
+const COLLECTIONS_IN_A_PERIOD: u64 = 64;
 
 /// What a writer knows of one shard's increments. After any error it must be dropped, and loaded again.
 pub struct Chain {
@@ -35,12 +38,18 @@ pub struct Chain {
     shard: Shard,
     /// The number of the last increment, or zero.
     end: u64,
+    mark: u64,
     chapter: Chapter,
     tips: FxHashMap<GroupId, (Slot, Digest)>,
     newest: u64,
     /// The latest time of the increments that version 12 wrote, whose versions `newest` does not count.
     uncounted: u64,
     footnote: Footnote,
+    changes: Changes,
+    /// The running time of the last search for files to delete, and the first increment that it has spared.
+    collected: Option<(u64, u64)>,
+    /// What that search has had to leave.
+    uncollected: Option<Garbage>,
     /// The cluster's running time, as of the last [`Chain::tidy`].
     running: u64,
     /// Why the next increment will be a break.
@@ -58,16 +67,20 @@ impl Chain {
         backup.check_id(backup.label().id)?;
         let listed = sizes.last_key_value().map_or(0, |(&number, _)| number);
         let end = listed.max(least_end).max(tally.ends[usize::from(shard.0)]);
-        let (chapter, tips, footnote) = Default::default();
+        let (chapter, tips, footnote, changes) = Default::default();
         let mut chain = Chain {
             backup,
             shard,
             end,
+            mark: 0,
             chapter,
             tips,
             newest: 0,
             uncounted: 0,
             footnote,
+            changes,
+            collected: None,
+            uncollected: None,
             running: 0,
             damage: None,
             is_zstd: false,
@@ -86,8 +99,18 @@ impl Chain {
     fn read_chapter(&mut self, number: u64, sizes: &BTreeMap<u64, u64>) -> Result<()> {
         let increment = block_on(Increment::read(&self.backup, self.shard, number, sizes))?;
         (self.chapter, self.newest) = (increment.index.chapter, increment.newest.unwrap_or(0));
-        self.footnote = increment.footnote;
+        (self.footnote, self.mark) = (increment.footnote, increment.mark);
+        match increment.changes {
+            Some(changes) => self.changes = changes,
+            // Its index does not tell the entries that were saved during a sweep from the images.
+            None => self.note_change(),
+        }
         Ok(())
+    }
+
+    fn note_change(&mut self) {
+        let Chapter { bases, sweep, .. } = &self.chapter;
+        self.changes.note(sweep.map(|it| it.base).or(bases.last().copied()).map_or(1, |base| base.first));
     }
 
     fn read_indexes(&mut self, sizes: &BTreeMap<u64, u64>) -> Result<()> {
@@ -112,7 +135,7 @@ impl Chain {
                 break;
             }
         }
-        (self.chapter.id, self.damage) = (0, Some(damage));
+        (self.chapter.id, self.mark, self.damage) = (0, 0, Some(damage));
         self.tips.clear();
         self.begin_sweep(true);
         Ok(())
@@ -149,6 +172,17 @@ impl Chain {
     /// The number of the last increment.
     pub fn end(&self) -> u64 {
         self.end
+    }
+
+    /// Tells the last increment from any other that has been written under its name, as in a copy of the folder. It is zero if unknown.
+    pub fn mark(&self) -> u64 {
+        self.mark
+    }
+
+    /// Its oldest garbage, as of the last [`Chain::tidy`].
+    pub fn garbage(&self) -> Option<Garbage> {
+        let changed = self.changes.oldest().map(|since| Garbage { since: since.min(self.running), obstacle: None });
+        Garbage::oldest(changed.iter().chain(&self.uncollected))
     }
 
     /// Every write that was acknowledged before this time is in the increments.
@@ -222,34 +256,61 @@ impl Chain {
     /// `running` is the same period in the cluster's running time. No date can shorten that, so a base must be old by both.
     pub fn tidy(&mut self, horizon: u64, running: Range<u64>) -> Result<()> {
         self.running = running.end;
+        self.changes.date(running.end);
         let Chapter { bases, sweep, later_bytes, .. } = &self.chapter;
         if let (None, Some(last)) = (sweep, bases.last()) {
             let is_long = *later_bytes > last.bytes.max(MIN_LATER_BYTES)
                 || (self.end - last.first).saturating_sub(last.bytes >> 20) > MAX_LATER_FILES;
             // What has been deleted or overwritten leaves the backup only with its base.
-            if is_long || (last.time < horizon && *later_bytes > 0) {
+            if is_long || (last.time < horizon && (*later_bytes > 0 || self.changes.outdate(last.first))) {
                 self.begin_sweep(false);
             }
         }
-        let young = self.footnote.ages.iter().find(|&&(_, ended)| ended > running.start);
+        if self.damage.is_some() {
+            return Ok(());
+        }
+        let young = self.footnote.ages.iter().copied().find(|&(_, ended)| ended > running.start);
         let is_old =
-            |base: &Base, time| base.time <= time && young.is_none_or(|&(first, _)| base.first < first);
+            |base: &Base, time| base.time <= time && young.is_none_or(|(first, _)| base.first < first);
         let before = |time: u64| self.chapter.bases.iter().rposition(|base| is_old(base, time)).unwrap_or(0);
         if before(horizon) > 0
-            && self.damage.is_none()
             && let Ok(tally) = self.backup.tally_in(TallyFile::Latest)
             && let expired @ 1.. = before(horizon.min(tally.end()))
         {
             // Readers go by the last increment's list, so that must lose the bases before their files go.
             self.chapter.bases.drain(..expired);
             self.footnote.ages.retain(|&(first, _)| first >= self.chapter.bases[0].first);
+            self.changes.drop_before(self.chapter.bases[0].first, false);
             self.put(self.next_file())?;
-            let (bucket, folder) = (&self.backup.bucket, increment::folder(self.shard));
-            let old =
-                bucket.list(&folder)?.into_keys().filter(|&number| number < self.chapter.bases[0].first);
-            bucket.delete(&folder, old.map(|number| increment::name(self.shard, number)))?;
+        }
+        // Until the first base is old, a reader may need the files before it, if its writer could not read them.
+        let first = self.chapter.bases.first().filter(|base| is_old(base, horizon)).map_or(1, |base| base.first);
+        let pause = (running.end - running.start) / COLLECTIONS_IN_A_PERIOD;
+        if self.collected.is_none_or(|(time, spared)| spared != first || running.end.abs_diff(time) > pause) {
+            self.collect(first);
         }
         Ok(())
+    }
+
+    /// A store that forbids deleting must still get the new writes, so a failure is only reported.
+    fn collect(&mut self, first: u64) {
+        self.collected = Some((self.running, first));
+        let collect = || {
+            let is_passed = first > 1 && self.chapter.bases[0].time <= self.backup.tally_in(TallyFile::Latest)?.end();
+            let first = if is_passed { first } else { 1 };
+            self.backup.collect(self.shard, first, self.end).map(|()| first)
+        };
+        match collect() {
+            Ok(first) => {
+                self.changes.drop_before(first, true);
+                self.uncollected = None;
+            }
+            Err(error) => {
+                let replaced = self.footnote.ages.iter().find(|&&(base, _)| base == first).map(|&(_, ended)| ended);
+                let since = self.uncollected.as_ref().map(|it| it.since).or(replaced).unwrap_or(self.running);
+                self.uncollected = Some(Garbage { since, obstacle: Some(error.to_string()) });
+            }
+        }
     }
 
     /// Begins the round of this `time`. The backup is known to have every write that was acknowledged before `covered`.
@@ -271,17 +332,29 @@ impl Chain {
     fn put(&mut self, file: Filling) -> Result<()> {
         let mut index =
             Index { chapter: self.chapter.clone(), previous: self.chapter.id, ..Index::default() };
-        let parts = file.finish(&mut index, self.newest, &self.footnote);
-        self.backup.bucket.put(&increment::name(self.shard, self.end + 1), parts, PutMode::Create)?;
-        // A rival may have gone on for so long that its file of this number has expired. Then so has the one before.
-        let is_afresh = self.chapter.sweep.is_some_and(|it| it.is_first && it.base.first > self.end);
-        let is_first_base = self.chapter.bases.last().is_some_and(|base| base.first > self.end);
-        let before = increment::name(self.shard, self.end);
-        if !is_afresh && !is_first_base && !self.backup.bucket.exists(&before)? {
-            return Err(self.backup.bucket.damaged(&before, "is missing"));
+        if self.running > 0 {
+            self.changes.date(self.running);
         }
-        (self.end, self.chapter) = (self.end + 1, index.chapter);
+        let parts = file.finish(&mut index, self.newest, &self.footnote, &self.changes);
+        let mark = increment::mark_of(&parts[0]);
+        // Nothing would ever delete a file beneath a lost mount.
+        if self.backup.bucket.is_folder() {
+            self.backup.check_id(self.backup.label().id)?;
+        }
+        self.backup.bucket.put(&increment::name(self.shard, self.end + 1), parts, PutMode::Create)?;
+        self.check_in_place()?;
+        (self.end, self.mark, self.chapter) = (self.end + 1, mark, index.chapter);
         Ok(())
+    }
+
+    /// Fails unless a new increment lies beside the one that it continues, or else beside the label. The folder may have lost its mount.
+    /// Or a rival may have gone on for so long that its file of that number has expired, and then so has the one before.
+    fn check_in_place(&self) -> Result<()> {
+        let (bucket, before) = (&self.backup.bucket, increment::name(self.shard, self.end));
+        match self.chapter.id {
+            0 => self.backup.check_id(self.backup.label().id),
+            _ => bucket.exists(&before)?.then_some(()).ok_or_else(|| bucket.damaged(&before, "is missing")),
+        }
     }
 }
 
@@ -359,6 +432,9 @@ impl Draft<'_> {
         if let Some(sweep) = self.chain.chapter.sweep.as_mut().filter(|_| how.is_swept) {
             sweep.base.time = sweep.base.time.max(version.unwrap_or(0));
         }
+        if is_gap {
+            self.chain.note_change();
+        }
         if tip != state || how.is_swept {
             self.add_image(&view.reaching(Reach::Sweep))?;
             let gap_after = if is_gap { self.chain.chapter.time.max(1) } else { 0 };
@@ -407,6 +483,7 @@ impl Draft<'_> {
 
     /// Returns the new tip.
     fn add_run(&mut self, group: GroupId, entries: Vec<Entry>, digest: Digest) -> Result<(Slot, Digest)> {
+        self.chain.note_change();
         let last = self.chain.last_slot(group);
         let tip = (Slot(last.0 + entries.len() as u64), digest);
         self.note_versions(entries.iter().flat_map(|entry| entry.txns.iter()).filter_map(shared_version));

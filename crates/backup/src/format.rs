@@ -75,9 +75,12 @@ pub struct Tally {
     /// Those of the cluster. All other times in a backup are versions. They are appended too.
     #[serde(skip)]
     pub offsets: Offsets,
-    /// Those by which the cluster's entities expire. They are appended last.
+    /// Those by which the cluster's entities expire. They are appended too.
     #[serde(skip)]
     pub policies: quorate_entity::due::Policies,
+    /// The oldest of all shards. It is appended last.
+    #[serde(skip)]
+    pub garbage: Option<crate::Garbage>,
 }
 
 /// How a backup's times, which are versions, stand to what clocks show.

@@ -9,6 +9,7 @@ use quorate_protocol::{Digest, GroupId, Shard, Slot};
 use quorate_storage::zstd;
 
 use crate::format::{Appended, Footnote, Index, Listing, Piece};
+use crate::garbage::Changes;
 use crate::link::block_on;
 use crate::seal::{self, Seal};
 use crate::{Backup, Error, Result};
@@ -34,6 +35,23 @@ pub fn name(shard: Shard, number: u64) -> String {
 /// A block's seal also depends on which of the rivals for the file's name has made it.
 fn part(id: u64, block: usize) -> u64 {
     id.wrapping_add(block as u64)
+}
+
+/// Where a file has the random id of its chapter, encrypted or not.
+const MARK: Range<usize> = seal::PREAMBLE_BYTES..seal::PREAMBLE_BYTES + 8;
+
+/// The [mark](crate::Chain::mark) of a file that begins with these bytes.
+pub fn mark_of(start: &[u8]) -> u64 {
+    start.get(MARK).and_then(|it| it.try_into().ok()).map_or(0, u64::from_le_bytes)
+}
+
+impl Backup {
+    /// Whether this process finds the increment that a writer has reported, with its [mark](crate::Chain::mark) unless that is zero.
+    /// This does not block.
+    pub async fn has_increment(&self, shard: Shard, number: u64, mark: u64) -> Result<bool> {
+        let start = self.bucket.start_of(&name(shard, number), MARK.end as u64).await?;
+        Ok(start.is_some_and(|it| mark == 0 || mark_of(&it) == mark))
+    }
 }
 
 /// An increment while it is filled.
@@ -86,12 +104,12 @@ impl Filling {
     }
 
     /// Completes the index, and returns the parts of the file.
-    pub fn finish(mut self, index: &mut Index, newest: u64, footnote: &Footnote) -> Vec<Bytes> {
+    pub fn finish(mut self, index: &mut Index, newest: u64, footnote: &Footnote, changes: &Changes) -> Vec<Bytes> {
         self.close_block();
         (index.chapter.id, index.listings) = (self.id, self.listings);
         index.blocks = self.blocks.iter().map(|block| block.len() as u32).collect();
         let format = if self.is_zstd { seal::ZSTD_FORMAT } else { seal::FORMAT };
-        [self.seal.begin_as(format, &(index, Some(newest), footnote)).into()]
+        [self.seal.begin_as(format, &(index, Some(newest), footnote, Some(changes))).into()]
             .into_iter()
             .chain(self.blocks)
             .collect()
@@ -106,6 +124,10 @@ pub struct Increment {
     /// As in [`Chain::newest`](crate::Chain::newest). Version 12 wrote none.
     pub newest: Option<u64>,
     pub footnote: Footnote,
+    /// The first release of version 14 wrote none, nor did earlier ones.
+    pub changes: Option<Changes>,
+    /// As in [`Chain::mark`](crate::Chain::mark).
+    pub mark: u64,
     /// Where each block begins, and then where the file ends.
     offsets: Vec<u64>,
 }
@@ -130,12 +152,14 @@ impl Increment {
         if end > bytes.len() {
             bytes = read(end as u64).await?;
         }
-        let (index, Appended(newest), Appended(footnote)): (Index, _, _) =
+        let (index, Appended(newest), Appended(footnote), Appended(changes)): (Index, _, _, _) =
             backup.seal(&name).first_part(&bytes).map_err(damaged)?;
         let mut offsets = vec![end as u64];
         index.blocks.iter().for_each(|&length| offsets.push(offsets[offsets.len() - 1] + u64::from(length)));
         match offsets[offsets.len() - 1] {
-            written if written == size => Ok(Increment { name, number, index, newest, footnote, offsets }),
+            written if written == size => {
+ Ok(Increment { name, number, index, newest, footnote, changes, mark: mark_of(&bytes), offsets })
+}
             written => {
                 Err(backup.bucket.damaged(&name, format!("has {size} bytes, and was written with {written}")))
             }

@@ -11,7 +11,7 @@
 //! before a base is needed to read a time after it. A writer that cannot read the chain makes a *break*: it begins again with a first sweep.
 //!
 //! `format` has the stored types, `seal` their checksums and encryption, `location` and `s3` the secrets, and `bucket`, `link` and `patience` the I/O.
-//! A [`Chain`] writes a shard's
+//! `garbage` says what must leave. A [`Chain`] writes a shard's
 //! increments, and a [`Point`] reads them. Everything here blocks, and knows nothing of nodes.
 
 #![warn(missing_docs)]
@@ -23,6 +23,7 @@ mod dealings;
 mod error;
 mod format;
 mod gaps;
+mod garbage;
 mod increment;
 mod keys;
 mod link;
@@ -40,6 +41,7 @@ pub use chain::{Chain, Draft, Saving};
 pub use dealings::partners_since;
 pub use error::{Error, Result, parse_time, show_time};
 pub use format::{Appended, Dating, Exceptions, Label, Origin, Settings, Tally};
+pub use garbage::Garbage;
 pub use location::{KeyFingerprint, Location};
 pub use patience::Patience;
 pub use point::{Point, Seed, Survey};

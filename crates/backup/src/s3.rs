@@ -62,7 +62,7 @@ pub fn variables_for(location: &Location) -> Result<[Variables; 3]> {
 }
 
 fn configure(layers: &[Variables]) -> AmazonS3Builder {
-    use AmazonS3ConfigKey::{AccessKeyId, Checksum, Client, Token};
+    use AmazonS3ConfigKey::{AccessKeyId, Checksum, Client, DisableBulkDelete, Token};
 
     // The library would end every request after 30 s, however large it is. The link has the deadlines.
     let mut settings = vec![(Client(ClientConfigKey::Timeout), "1 day")];
@@ -80,6 +80,10 @@ fn configure(layers: &[Variables]) -> AmazonS3Builder {
     let has_checksum =
         settings.iter().rfind(|(key, _)| *key == Checksum).is_some_and(|(_, name)| !name.is_empty());
     settings.retain(|(key, name)| *key != Checksum || (has_checksum && !name.is_empty()));
+    if !has_checksum {
+        // The library gives a request that deletes several files that header in any case.
+        settings.insert(0, (DisableBulkDelete, "true"));
+    }
     settings.into_iter().fold(AmazonS3Builder::new(), |it, (key, value)| it.with_config(key, value))
 }
 
@@ -164,6 +168,12 @@ mod tests {
             [checksum("AWS_REGION=eu"), checksum("AWS_CHECKSUM_ALGORITHM=")],
             [Some("sha256".into()), None]
         );
+    }
+
+    #[test]
+    fn without_checksums_files_are_deleted_one_by_one() {
+        let singly = |file| configure(&[variables(file)]).get_config_value(&AmazonS3ConfigKey::DisableBulkDelete);
+        assert_eq!(["AWS_REGION=eu", "AWS_CHECKSUM_ALGORITHM="].map(singly), ["false", "true"].map(|it| Some(it.into())));
     }
 
     #[test]

@@ -43,6 +43,20 @@ pub fn show_name(name: &str) -> String {
     if name.contains(is_control) { serde_json::json!(name).to_string() } else { name.to_owned() }
 }
 
+/// A word of a command that is printed for a shell. That would otherwise drop a key's quotes, or run a name that a client chose.
+pub fn quoted(word: &str) -> String {
+    let is_plain =
+        !word.is_empty() && word.bytes().all(|it| it.is_ascii_alphanumeric() || b"/.:_-@".contains(&it));
+    if is_plain { word.into() } else { format!("'{}'", word.replace('\'', r"'\''")) }
+}
+
+/// The flags and the operand of such a command, each after a space. No value can pass for a flag.
+pub fn arguments(flags: impl IntoIterator<Item = (&'static str, String)>, operand: &str) -> String {
+    let after = |word: &str, marker| if word.starts_with('-') { marker } else { " " };
+    let flags = flags.into_iter().map(|(flag, value)| format!(" {flag}{}{}", after(&value, "="), quoted(&value)));
+    format!("{}{}{}", String::from_iter(flags), after(operand, " -- "), quoted(operand))
+}
+
 pub fn print(text: impl Display) -> Result<()> {
     match io::stdout().write_all(printable(&text.to_string()).as_bytes()) {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),

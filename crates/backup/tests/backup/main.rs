@@ -1,6 +1,7 @@
 //! A store that is filled by hand, its backup in a folder, and a model of every state that it has had.
 
 mod faults;
+mod garbage;
 mod size;
 mod world;
 
@@ -283,6 +284,23 @@ fn a_writer_whose_folder_is_no_longer_mounted_begins_no_copy_beneath_it() {
     fs::remove_dir_all(world.folder()).unwrap();
     let error = Chain::load(world.backup.clone(), Shard(0), 1).err().unwrap();
     assert!(error.to_string().contains("label is missing"));
+}
+
+/// Bug 9251. The new copy fits into one file.
+#[test]
+fn a_new_copy_that_falls_due_beneath_a_lost_mount_is_an_error() {
+    let mut world = World::new(4, None);
+    let shard = world.write_large(1).shard(2);
+    world.complete();
+    world.write_large(2);
+    world.complete();
+    let mut chain = Chain::load(world.backup.clone(), shard, 0).unwrap();
+    world.pass_time();
+    chain.tidy(world.now, world.now..world.now).unwrap();
+    assert!(chain.sweep().is_some());
+    fs::remove_dir_all(world.folder()).unwrap();
+    assert!(world.round_of(&mut chain, shard, 0).is_err());
+    assert!(!world.folder().exists());
 }
 
 #[test]

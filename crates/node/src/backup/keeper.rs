@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use quorate_backup::{Appended, Settings, Tally, TallyFile};
 use quorate_protocol::Shard;
+use quorate_turn::chores;
 use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -32,6 +33,7 @@ const AWAIT_ENTRIES_FOR: Duration = Duration::from_secs(30);
 /// So may a log that could not be searched. This outlasts a reboot. The backup's end stands still meanwhile, so it cannot be for ever.
 const AWAIT_LOGS_FOR: Duration = Duration::from_secs(300);
 const WARN_AT_LAG: Duration = Duration::from_secs(60);
+const EXPIRING: &str = "removing deleted data from the backup";
 
 /// The tasks of a keeper, which end when it is dropped, and what they have heard.
 struct Keeping {
@@ -65,6 +67,7 @@ impl Backups {
                 }
                 None => {
                     (keeping, *self.covered.lock()) = (None, None);
+                    chores::note(EXPIRING, Answer::Ok(()));
                     None
                 }
             };
@@ -87,8 +90,10 @@ impl Backups {
         let kept = keeping.take().filter(|kept| kept.settings == settings);
         let mut latest = self.read_tally(&settings, TallyFile::Latest).await?;
         *self.covered.lock() = Some(latest.saved_until().max(settings.started));
+        let is_own = latest.author == self.node.config().name;
+        chores::note(EXPIRING, if is_own { self.check_garbage(&settings, &latest) } else { Ok(()) });
         let age = Duration::from_micros(self.node.stamp().abs_diff(latest.written.max(settings.started)));
-        let is_vacant = latest.author == self.node.config().name || age > TAKE_OVER_AFTER + LOOK_EVERY * rank;
+        let is_vacant = is_own || age > TAKE_OVER_AFTER + LOOK_EVERY * rank;
         if !is_vacant || self.node.membership().is_cut_off() {
             return Ok(latest.trouble);
         }
@@ -168,6 +173,8 @@ impl Backups {
         let mut holders = writers(&self.node.map(), shard);
         let (mut trouble, asked, is_set_back) = (None, self.node.stamp(), known.is_set_back);
         let (began, mut has_leftovers, mut searcher, mut given_up) = (Instant::now(), true, None, None);
+        // This node must not vouch for itself once it has missed another's file, since the fault may be its own.
+        let mut is_in_doubt = false;
         for pass in 1..=3 {
             let may_leave_gap = pass == 3;
             let (mut have_left_out, mut reasons) = (Vec::new(), Vec::new());
@@ -178,7 +185,22 @@ impl Backups {
                     .node
                     .call(holder, Service::Backup, ask.encode(), Instant::now() + ROUND_TIMEOUT)
                     .await;
-                let reply = reply.map_err(text).and_then(|it| Progress::decode(&it));
+                let reply = match reply.map_err(text).and_then(|it| Progress::decode(&it)) {
+                    Ok(progress) if holder == self.node.id() && !is_in_doubt => Ok(progress),
+                    Ok(progress) => match self.finds_end(settings, shard, &known, &progress).await {
+                        Ok(true) if holder != self.node.id() => Ok(progress),
+                        Err(why) => return Progress { trouble: Some(why), ..known },
+                        Ok(_) if progress.trouble.is_some() => Ok(Progress { trouble: progress.trouble, ..known.clone() }),
+                        Ok(_) => {
+                            is_in_doubt = true;
+                            Err(format!(
+                                "{} does not find its file {}. See whether both have the same folder mounted",
+                                self.node.config().name, progress.end
+                            ))
+                        }
+                    },
+                    Err(why) => Err(why),
+                };
                 if let Some((waited_s, reasons)) = &given_up
                     && reply.as_ref().is_ok_and(|it| it.gap_end > known.gap_end)
                 {
@@ -223,6 +245,15 @@ impl Backups {
             }
         }
         Progress { trouble, ..known }
+    }
+
+    /// Whether this node finds the last increment of another's round in the store. The other may have written to a copy of the folder.
+    async fn finds_end(&self, settings: &Settings, shard: Shard, known: &Progress, progress: &Progress) -> Answer<bool> {
+        let (end, mark) = (progress.end, progress.mark.0);
+        if end == known.end && [0, known.mark.0].contains(&mark) {
+            return Ok(true);
+        }
+        self.opened(settings).await?.has_increment(shard, end, mark).await.map_err(text)
     }
 
     /// For how long rounds have kept leaving out some group of this shard. The present attempt `began` then, and may have searched for long.

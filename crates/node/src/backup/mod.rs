@@ -103,6 +103,15 @@ pub struct RunningBackup {
     pub saved_until: Option<u64>,
     /// Why it is not getting on.
     pub trouble: Option<String>,
+    /// For how many seconds of the cluster's running time its oldest [garbage](quorate_backup::Garbage) has lain there, if it has any.
+    #[serde(default)]
+    pub garbage_age_s: Option<u64>,
+    /// Why some of that has not gone yet, although it has expired.
+    #[serde(default)]
+    pub undeleted: Option<String>,
+    /// Says so if it has outlasted the promise.
+    #[serde(default)]
+    pub overdue: Option<String>,
 }
 
 /// This node's part in the backup. It runs on the control plane, and does next to nothing while there is no backup.
@@ -280,6 +289,7 @@ impl Backups {
                 false => Some(Vec::new()),
             };
             let may_have_more_gaps = unlisted.is_none();
+            let (overdue, garbage) = (self.check_garbage(&settings, &tally).err(), tally.garbage.clone());
             let Settings { location, id, retention_s, started, fingerprint, .. } = settings;
             // Such an end is about to be set back.
             let is_valid = tally.is_whole() && !self.is_ahead(tally.written);
@@ -300,6 +310,9 @@ impl Backups {
                 may_have_more_gaps,
                 saved_until,
                 trouble,
+                garbage_age_s: garbage.as_ref().map(|it| self.node.running_time().saturating_sub(it.since) / 1_000_000),
+                undeleted: garbage.and_then(|it| it.obstacle),
+                overdue,
             });
         }
         let nodes_have_secrets = map.allows(Feature::SecretsInFiles);
@@ -321,6 +334,11 @@ impl Backups {
             Some(gaps)
         };
         timeout(SEEK_GAPS_FOR, seek).await.ok()?
+    }
+
+    fn check_garbage(&self, settings: &Settings, tally: &Tally) -> Answer<()> {
+        let uptime = self.node.stamp().saturating_sub(settings.started);
+        tally.garbage.iter().try_for_each(|it| it.check(settings, self.node.running_time(), uptime))
     }
 
     fn trouble_with(&self, tally: Tally, started: u64) -> Option<String> {
@@ -364,10 +382,15 @@ impl Backups {
         work: impl FnOnce(Arc<Backup>, u64) -> quorate_backup::Result<T> + Send + 'static,
     ) -> Answer<T> {
         self.check_owner(settings).await?;
+        let (backup, id) = (self.opened(settings).await?, settings.id);
+        self.blocking(move || work(backup, id)).await
+    }
+
+    async fn opened(&self, settings: &Settings) -> Answer<Arc<Backup>> {
         let id = settings.id;
         let known = self.opened.lock().as_ref().filter(|(of, _)| of == settings).map(|(_, it)| it.clone());
-        let backup = match known {
-            Some(backup) => backup,
+        match known {
+            Some(backup) => Ok(backup),
             None => {
                 let (node, Settings { location, fingerprint, .. }) = (self.node.clone(), settings.clone());
                 let open = move || {
@@ -376,10 +399,9 @@ impl Backups {
                 };
                 let backup = self.blocking(open).await?;
                 *self.opened.lock() = Some((settings.clone(), backup.clone()));
-                backup
+                Ok(backup)
             }
-        };
-        self.blocking(move || work(backup, id)).await
+        }
     }
 }
 

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use quorate_backup::{Appended, Chain, Draft, Error, KeyFingerprint, Result, Saving, Settings, TallyFile};
+use quorate_backup::{Appended, Chain, Draft, Error, Garbage, KeyFingerprint, Result, Saving, Settings, TallyFile};
 use quorate_cluster::{ClusterMap, SYSTEM_GROUP};
 use quorate_protocol::version::Feature;
 use quorate_protocol::{AcceptorState, Disk, GroupId, NodeId, Shard};
@@ -77,6 +77,8 @@ pub struct Progress {
     pub newest: Appended<u64>,
     /// As in [`Dating::firm`](quorate_backup::Dating::firm).
     pub firm: Appended<u64>,
+    pub mark: Appended<u64>,
+    pub garbage: Appended<Option<Garbage>>,
     /// As in [`Ask`]. The node that asks keeps it.
     #[serde(skip)]
     pub is_set_back: bool,
@@ -149,6 +151,8 @@ impl Progress {
             is_sweeping: chain.sweep().is_some(),
             trouble,
             newest: Appended(chain.newest()),
+            mark: Appended(chain.mark()),
+            garbage: Appended(chain.garbage()),
             ..Progress::default()
         }
     }

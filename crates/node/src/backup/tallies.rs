@@ -1,6 +1,6 @@
 //! Making a tally out of what the shards' rounds have reported, and choosing the time that they close.
 
-use quorate_backup::{MAX_SKEW_MICROS, Settings, Tally, TallyFile, show_time};
+use quorate_backup::{Appended, Garbage, MAX_SKEW_MICROS, Settings, Tally, TallyFile, show_time};
 use quorate_protocol::Quorum;
 
 use super::round::Progress;
@@ -109,6 +109,7 @@ impl Backups {
             catalog: self.node.map().catalog.clone(),
             project_indexes: self.node.map().project_indexes(),
             policies: self.node.map().expiry().policies,
+            garbage: Garbage::oldest(table.iter().flat_map(|it| &it.garbage.0)),
             written: self.node.stamp(),
             author: self.node.config().name.clone(),
             trouble: trouble.clone(),
@@ -166,6 +167,7 @@ pub fn table_of(tally: &Tally) -> Vec<Progress> {
         time: tally.end(),
         is_set_back: tally.setback().is_some(),
         earliest: tally.earliest,
+        garbage: Appended(tally.garbage.clone()),
         ..Progress::default()
     };
     tally.ends.iter().map(of_shard).collect()

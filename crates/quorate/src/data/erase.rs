@@ -119,8 +119,8 @@ pub fn run(Args { keys, common }: &Args) -> Result<()> {
         }
     }
     remark!(
-        "A read with an earlier read_time can show the entities for up to an hour. A backup has them until its retention has \
-         passed. Their bytes leave the files of running nodes {}, unless `quorate status` says that erasure is held up.",
+        "A read with an earlier read_time can show the entities for up to an hour. A running backup has them for up to twice its \
+         retention, and the time that its copies take. A stopped one keeps them. Their bytes leave the files of running nodes {}, unless `quorate status` says that erasure is held up.",
         when_erased(&client)
     );
     Ok(())

@@ -22,7 +22,7 @@ use super::{Common, tree};
 use crate::client::Client;
 use crate::operator::backup::{self, Key};
 use crate::operator::erasures::root_of;
-use crate::output::{remark, say};
+use crate::output::{arguments, quoted, remark, say};
 
 /// Put one group back as it was at an earlier time, from a backup
 ///
@@ -108,7 +108,7 @@ pub fn run(args: Args) -> Result<()> {
     let root = parse_key(&args.group, &args.common.partition())?;
     tree::check_complete(&root)?;
     let (name, top) = (show_key(&root), show_key(&pb::Key { path: root.path[..1].into(), ..root.clone() }));
-    ensure!(name == top, "{name} is not the root of its group. Use --group {top}");
+    ensure!(name == top, "{name} is not the root of its group. Use --group {}", quoted(&top));
     let (past, time, partners) = read_past(&args, &root).context("nothing was restored")?;
     let mut present = Entities::new();
     let read_at = tree::each_batch(&client, &root, tree::under(&root, ""), 0, |batch| {
@@ -289,20 +289,9 @@ fn save(args: &Args, name: &str, present: Entities) -> Result<String> {
         ("--namespace", namespace.as_ref()),
     ];
     let flags =
-        place.into_iter().filter_map(|(flag, value)| Some((flag, value?.clone()))).chain(target.flags());
-    let flags = String::from_iter(flags.map(|(flag, value)| format!(" {flag} {}", quoted(&value))));
-    Ok(format!(
-        "quorate delete --recursive {}{flags} && quorate import {}{flags}",
-        quoted(name),
-        quoted(&path.to_string_lossy())
-    ))
-}
-
-/// A word as a shell must be given it.
-fn quoted(word: &str) -> String {
-    let is_plain =
-        !word.is_empty() && word.bytes().all(|it| it.is_ascii_alphanumeric() || b"/.:_-@".contains(&it));
-    if is_plain { word.into() } else { format!("'{}'", word.replace('\'', r"'\''")) }
+        Vec::from_iter(place.into_iter().filter_map(|(flag, value)| Some((flag, value?.clone()))).chain(target.flags()));
+    let [group, file] = [name, &path.to_string_lossy()].map(|it| arguments(flags.clone(), it));
+    Ok(format!("quorate delete --recursive{group} && quorate import{file}"))
 }
 
 /// Fails if a client has deleted an entity that the restore had found in place, and so has not written. What has been put back

@@ -13,7 +13,7 @@ use serde_json::json;
 
 use crate::client::Target;
 use crate::data::progress::Progress;
-use crate::output::{remark, say};
+use crate::output::{quoted, remark, say};
 
 /// `start` waits this long for the first copy, which is enough for a small cluster.
 const START_WAITS_FOR: Duration = Duration::from_secs(20);
@@ -62,7 +62,7 @@ enum Command {
         #[command(flatten)]
         key: Key,
     },
-    /// Show which times can be restored. Fails if no backup runs, or if it lags by over a minute
+    /// Show which times can be restored. Fails if no backup runs, if it lags by over a minute, or if it keeps deleted data for too long
     Status,
     /// Return once everything that was acknowledged before now is in the backup
     Wait,
@@ -152,7 +152,7 @@ impl RestoreFrom {
             remark!("Restoring {} of {url} as of {time}, into a new cluster.", megabytes(bytes));
             if self.time.is_some() {
                 remark!(
-                    "Groups that were erased later come back. `quorate backup erasures --from {url} --since {time}` names them."
+                    "Groups that were erased later come back. `quorate backup erasures --from {} --since {time}` names them.", quoted(url)
                 );
             }
             let origin = Origin { label: backup.label().clone(), point };
@@ -271,7 +271,14 @@ pub fn run(Args { command, json, target, .. }: Args) -> Result<()> {
         }
         Command::Verify { from, key } => verify(&key, &named_or_running(from, &target)?, json),
         Command::Erasures { since, from, key } => {
-            super::erasures::list(&key.open(&named_or_running(from, &target)?)?, since, json)
+            let is_named = from.is_some();
+            let backup = key.open(&named_or_running(from, &target)?)?;
+            // A backup that is named needs no cluster.
+            let is_running = |it: BackupStatus| it.running.is_some_and(|it| it.id == backup.label().id);
+            if !is_named || status(&target).is_ok_and(is_running) {
+                wait(&target, Duration::MAX).context("the backup may lack the latest erasures")?;
+            }
+            super::erasures::list(&backup, since, json)
         }
         Command::Stop => match target.connect()?.post::<Option<String>>("/admin/backup/stop", &())? {
             stopped if json => say!("{}", json!({ "stopped": stopped })),
@@ -298,6 +305,7 @@ fn show(status: &BackupStatus, json: bool) -> Result<Option<String>> {
             "running": true, "url": running.url, "encrypted": running.is_encrypted, "retention_seconds": running.retention_s,
             "earliest": earliest, "latest": latest, "lag_seconds": lag.map(|it| it.as_secs_f64()), "trouble": running.trouble,
             "gaps": in_words(&running.gaps), "may_have_more_gaps": running.may_have_more_gaps,
+            "oldest_deleted_seconds": running.garbage_age_s, "undeleted": running.undeleted,
         });
         say!("{status}")?;
     } else {
@@ -317,6 +325,12 @@ fn show(status: &BackupStatus, json: bool) -> Result<Option<String>> {
             None => {}
         }
         show_gaps(&running.gaps)?;
+        if let Some(age) = running.garbage_age_s.map(Duration::from_secs) {
+            say!("It may have data that was deleted or overwritten up to {} ago.", format_duration(age))?;
+        }
+        if let Some(why) = &running.undeleted {
+            say!("Files that have expired are still there: {why}")?;
+        }
         if running.may_have_more_gaps {
             say!(
                 "It may have gaps that an earlier release has not listed. `quorate backup verify` finds them."
@@ -324,8 +338,8 @@ fn show(status: &BackupStatus, json: bool) -> Result<Option<String>> {
         }
     }
     let is_late = lag.map_or(running.trouble.is_some(), |lag| lag > HEALTHY_LAG);
-    Ok(is_late
-        .then(|| format!("the backup lags: {}", running.trouble.as_deref().unwrap_or("see the nodes' logs"))))
+    let why = running.trouble.as_deref().unwrap_or("see the nodes' logs");
+    Ok(is_late.then(|| format!("the backup lags: {why}")).or(running.overdue.clone()))
 }
 
 fn in_words(gaps: &[(u64, u64)]) -> Vec<[String; 2]> {

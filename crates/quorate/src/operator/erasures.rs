@@ -11,7 +11,7 @@ use quorate_protocol::GroupId;
 use serde_json::json;
 
 use crate::data::notation::show_key;
-use crate::output::{remark, say};
+use crate::output::{arguments, remark, say};
 
 /// The key of a group's root, unless it has no entity.
 pub fn root_of(group: &Restored) -> Option<pb::Key> {
@@ -55,13 +55,16 @@ pub fn list(backup: &Backup, since: u64, as_json: bool) -> Result<()> {
                 json!({ "erased": time, "project": project_id, "database": database_id, "namespace": namespace_id, "key": key })
             )?,
             false => {
-                let places = [("database", database_id), ("namespace", namespace_id)];
-                let given = places.into_iter().filter(|(_, name)| !name.is_empty());
-                let flags = String::from_iter(given.map(|(flag, name)| format!(" --{flag} {name}")));
-                say!("{time}  --project {project_id}{flags} {key}")?
+                let places = [("--project", project_id), ("--database", database_id), ("--namespace", namespace_id)];
+                say!("{time} {}", arguments(places.into_iter().filter(|(_, name)| !name.is_empty()), &key))?
             }
         }
     }
-    remark!("A restore to {} brings back {} erased groups.", show_time(since), named.len());
+    remark!(
+        "A restore to {} brings back {} erased groups. The backup ends at {}, and may lack later erasures.",
+        show_time(since),
+        named.len(),
+        tally.show(tally.end())
+    );
     Ok(())
 }

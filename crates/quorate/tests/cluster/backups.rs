@@ -4,6 +4,7 @@ mod dates;
 mod erasures;
 mod expiry;
 mod faults;
+mod garbage;
 mod managed;
 mod moves;
 mod outages;

@@ -40,6 +40,28 @@ fn an_erased_user_leaves_no_key_and_a_restore_names_her() {
     assert_eq!(["ada", "bob"].map(is_named), [true, false]);
 }
 
+/// Bugs 9254, 9260 and 9505. The users are erased a moment before they are listed.
+#[test]
+fn the_list_of_erasures_has_the_latest_and_a_shell_takes_its_lines_for_the_same_users() {
+    let desk = Desk::new();
+    let _server = desk.serve("");
+    let each = |command: &str| {
+        let keys = [r#"'User/"4711"'"#, r#""User/o'hara \$(touch ran)""#, "--namespace=-eu -- -User/ada"];
+        String::from_iter(keys.map(|key| desk.run(&format!("quorate {command} {key} 2>&1"))))
+    };
+    each("put");
+    desk.run(&format!("quorate put User/4711 && quorate backup start --to {}", desk.url()));
+    let before = now();
+    assert!(each("erase").contains("up to twice its retention"));
+    let lines = desk.run(&format!("quorate backup erasures --since {before}"));
+    assert_eq!(lines.lines().count(), 3, "{lines}");
+    each("put");
+    lines.lines().for_each(|line| drop(desk.run(&format!("quorate erase {}", line.split_once(' ').unwrap().1))));
+    let left = desk.run("quorate export");
+    assert!(left.lines().count() == 1 && left.contains(r#""id":"4711""#), "{left}");
+    assert!(!desk.path().join("ran").exists());
+}
+
 /// Bug 5733.
 #[test]
 fn an_erasure_that_finds_no_entity_says_where_it_has_looked() {
