@@ -233,7 +233,7 @@ pub(crate) fn check_name(what: &str, name: impl AsRef<[u8]>) -> Result<(), Inval
 }
 
 /// Whether Datastore keeps the name for its own use.
-pub(crate) fn is_reserved(name: &[u8]) -> bool {
+pub fn is_reserved(name: &[u8]) -> bool {
     matches!(name, [b'_', b'_', .., b'_', b'_'])
 }
 

@@ -92,7 +92,7 @@ pub use index::{
     ProjectIndexes, carry_indexes, drop_indexes, global_rows, has_global_row, make_room, upkeep,
     wrong_indexes,
 };
-pub use key::{Scope, describe, group_of, tenant_of};
+pub use key::{Scope, describe, group_of, is_reserved, tenant_of};
 pub use layout::GROUP_KIND;
 pub use layout::{
     HEAD as HEAD_ROW, UNDO as UNDO_ROW, is_busy, is_entity, is_never_replaced, is_replicated, kind_of_row,
@@ -114,7 +114,7 @@ pub use restored::{founding_head, is_of_queue, version_of};
 pub use rows::{Changes, MemoryRows, RowChange, Rows, Visit, memory_of_change, scan_changed, within};
 pub use stored::{keys_of, root_of};
 pub use validate::validate_row;
-pub use value::timestamp;
+pub use value::{MEANING_VECTOR, SECONDS, timestamp};
 pub use write::{
     Applied, Commit, Committed, Dealing, Fingerprint, Finish, Format, Holder, Intent, Mutation,
     NEEDS_UPGRADE, NOT_EMPTY, Observer, Outcome, Overlay, Record, Window, apply, apply_observed, dealing,

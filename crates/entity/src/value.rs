@@ -13,9 +13,11 @@ use crate::pb::value::ValueType;
 use crate::{Invalid, Scope, pb, stored};
 
 /// The seconds that a timestamp may have: from the year 1 to the year 9999.
-const SECONDS: std::ops::RangeInclusive<i64> = -62_135_596_800..=253_402_300_799;
+pub const SECONDS: std::ops::RangeInclusive<i64> = -62_135_596_800..=253_402_300_799;
 /// The `meaning` that marks a value which came out of a projection.
 pub(crate) const MEANING_INDEX_VALUE: i32 = 18;
+/// The `meaning` of a vector, which is the one array that is excluded from indexes as a whole.
+pub const MEANING_VECTOR: i32 = 31;
 
 /// Microseconds since 1970 as a protobuf timestamp.
 pub fn timestamp(micros: u64) -> Timestamp {
@@ -66,7 +68,7 @@ pub(crate) fn normalize(
             normalize_embedded(scope, entity, nesting.inner()?, out)
         })?,
         Content::Array(array) => {
-            require!(!value.excluded, "an array cannot be excluded from indexes: exclude its values");
+            require!(!value.excluded || value.meaning == MEANING_VECTOR, "an array cannot be excluded from indexes: exclude its values");
             wire::put_message(out, field::ARRAY, array.len(), |out| {
                 normalize_array(scope, array, nesting.inner()?, out)
             })?;

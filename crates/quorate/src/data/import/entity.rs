@@ -6,9 +6,10 @@ use anyhow::{Context, Result, anyhow};
 use prost::Message;
 use quorate_entity::pb::mutation::Operation;
 use quorate_entity::pb::value::ValueType;
-use quorate_entity::{Mutation, Scope, pb};
+use quorate_entity::{Mutation, Scope, is_reserved, pb};
 use quorate_json::Form;
 
+use super::older;
 use crate::data::notation::show_key;
 use crate::data::tree::check_complete;
 
@@ -30,6 +31,26 @@ pub struct Parsed {
     pub origin: [String; 3],
 }
 
+/// What a record or a line has.
+pub enum Item {
+    Entity(Parsed),
+    /// Such as a statistic.
+    DatastoresOwn,
+    /// An entity of Datastore's export that cannot be stored. Nobody can edit such an export, so it holds up no other.
+    Unfit(anyhow::Error),
+}
+
+fn is_datastores_own(key: &pb::Key) -> bool {
+    key.path.last().is_some_and(|last| is_reserved(last.kind.as_bytes()))
+}
+
+fn name_of(key: &pb::Key) -> String {
+    match key.partition_id.as_ref().map_or("", |it| &it.namespace_id) {
+        "" => show_key(key),
+        namespace => format!("{} in the namespace {namespace:?}", show_key(key)),
+    }
+}
+
 fn dimensions(key: &mut pb::Key) -> [&mut String; 3] {
     let pb::PartitionId { project_id, database_id, namespace_id } = key.partition_id.get_or_insert_default();
     [project_id, database_id, namespace_id]
@@ -47,15 +68,19 @@ impl Parser {
         self.check(pb::Entity::decode(&encoded[..])?)
     }
 
-    /// The same for a record of Datastore's export. It is `None` for an entity of Datastore's own, such as a statistic.
-    pub fn parse_record(&self, record: &[u8]) -> Result<Option<Parsed>> {
-        let entity = super::older::decode(record)?;
-        let kind = entity.key.as_ref().and_then(|key| key.path.last()).map_or("", |last| &last.kind);
-        if kind.starts_with("__") && kind.ends_with("__") {
-            return Ok(None);
-        }
-        let name = entity.key.as_ref().map(show_key).unwrap_or_default();
-        self.check(entity).context(name).map(Some)
+    /// The same for a record of Datastore's export.
+    pub fn parse_record(&self, record: &[u8]) -> Result<Item> {
+        let (key, flaw) = match older::decode(record) {
+            Ok(entity) if entity.key.as_ref().is_some_and(|key| !is_datastores_own(key)) => match self.check(entity) {
+                Ok(parsed) => return Ok(Item::Entity(parsed)),
+                Err(why) => (older::key_of(record)?, Some(why)),
+            },
+            other => (older::key_of(record)?, other.err()),
+        };
+        Ok(match flaw {
+            Some(why) if !is_datastores_own(&key) => Item::Unfit(why.context(name_of(&key))),
+            _ => Item::DatastoresOwn,
+        })
     }
 
     fn check(&self, mut entity: pb::Entity) -> Result<Parsed> {

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use prost::Message;
 
 use super::records::Records;
+use crate::data::progress::count;
 
 /// The extension of the file that lists an export's parts. Each part has some namespaces and kinds.
 const OF_EXPORT: &str = "overall_export_metadata";
@@ -20,7 +21,9 @@ const OF_PART: &str = "export_metadata";
 pub struct Export {
     pub files: Vec<PathBuf>,
     /// How many entities they have together, as far as the metadata say.
-    pub entities: u64,
+    entities: u64,
+    /// Their size, if the metadata say it.
+    bytes: u64,
 }
 
 #[derive(Message)]
@@ -36,6 +39,8 @@ struct Part {
     path: String,
     #[prost(uint64, tag = "3")]
     entities: u64,
+    #[prost(uint64, tag = "4")]
+    bytes: u64,
 }
 
 #[derive(Message)]
@@ -69,15 +74,33 @@ impl Export {
         Ok(Some(export))
     }
 
+    /// Fails unless the metadata agree with so many records of so many bytes. Only this shows that a whole block is missing.
+    pub fn check_counts(&self, records: u64, bytes: u64) -> Result<()> {
+        ensure!(
+            [0, records].contains(&self.entities),
+            "the export should have {}, and its files have {records}. Copy it again",
+            count(self.entities)
+        );
+        // Some of Google's writers count the records' bytes, and others those of the files.
+        let stored = self.files.iter().map(|file| Ok(file.metadata()?.len())).sum::<Result<u64>>()?;
+        ensure!(
+            [0, bytes, stored].contains(&self.bytes),
+            "the export should have {} bytes, and has {bytes} in files of {stored}. Copy it again",
+            self.bytes
+        );
+        Ok(())
+    }
+
     fn add_parts(&mut self, metadata: &Path) -> Result<()> {
         let records = Records::new(File::open(metadata)?).take(usize::MAX)?;
         // The first record has the version of the format.
         ensure!(records.len() > 1, "it lists nothing");
         for (_, record) in &records[1..] {
-            for Part { path, entities } in Parts::decode(&record[..])?.parts {
+            for Part { path, entities, bytes } in Parts::decode(&record[..])?.parts {
                 let path = metadata.with_file_name(path);
                 self.add_files(&path).with_context(|| format!("cannot read its part {}", path.display()))?;
                 self.entities = self.entities.saturating_add(entities);
+                self.bytes = self.bytes.saturating_add(bytes);
             }
         }
         Ok(())

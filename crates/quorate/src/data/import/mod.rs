@@ -21,7 +21,7 @@ use super::Common;
 use super::progress::{Progress, count};
 use super::writer::Writer;
 use crate::output::{remark, say};
-use entity::{DIMENSIONS, Parsed, Parser};
+use entity::{DIMENSIONS, Item, Parsed, Parser};
 use lines::Lines;
 use managed::Export;
 use records::Records;
@@ -33,7 +33,8 @@ const BYTES_AT_ONCE: usize = 1 << 20;
 /// A file from `quorate export` has one entity in Datastore's JSON form on each line. Each entity replaces that
 /// of its key, so it is safe to run an interrupted import again. The entities go into --project, and keep their
 /// database and namespace unless those are named too. If a file has a bad entity, nothing is written. A pipe can
-/// be read only once, so the entities before a bad one are written.
+/// be read only once, so the entities before a bad one are written. If a sound managed export has entities
+/// that cannot be stored, the command names those, writes all others, and then fails.
 #[derive(clap::Args)]
 pub struct Args {
     /// A file of JSON lines, or the folder of a managed export, or one of its files [default: standard input]
@@ -53,10 +54,23 @@ enum Input {
 struct Pass<'a> {
     parser: &'a Parser,
     origins: Origins,
-    /// How many entities of Datastore's own it has left out.
-    left_out: u64,
+    counts: Counts,
+    /// Whether it names the entities that cannot be stored.
+    is_last: bool,
     /// Is given the upserts in order, many at a time, and how much of the input has been read.
     take: &'a mut dyn FnMut(Vec<Operation>, f64) -> Result<()>,
+}
+
+/// What a pass has come across.
+#[derive(Default)]
+struct Counts {
+    /// Of all records or lines.
+    items: u64,
+    bytes: u64,
+    /// The entities of Datastore's own.
+    left_out: u64,
+    /// Those that cannot be stored.
+    unfit: u64,
 }
 
 pub fn run(Args { file, common }: Args) -> Result<()> {
@@ -73,17 +87,17 @@ pub fn run(Args { file, common }: Args) -> Result<()> {
     if !matches!(input, Input::One(_, None)) {
         let checked = total.insert(0);
         parser.databases = Some(BTreeSet::new());
-        let checking = input.read(&parser, &mut |upserts, share| {
+        let checking = input.read(&parser, false, &mut |upserts, share| {
             *checked += upserts.len() as u64;
             progress.show("checked", *checked, Some(share));
             Ok(())
         });
         let whole = checking
             .flatten()
-            .and_then(|(databases, left_out)| input.check_count(*checked + left_out).map(|()| databases));
+            .and_then(|(databases, counts)| input.check(&counts).map(|()| databases));
         parser.databases = Some(whole.with_context(|| format!("nothing was imported from {name}"))?);
     }
-    let mut verdict = Ok(0);
+    let mut verdict = Ok(Counts::default());
     let writing = Writer::run(&client, &common.project, |writer| {
         let mut write = |upserts, _| {
             progress.show(
@@ -93,12 +107,12 @@ pub fn run(Args { file, common }: Args) -> Result<()> {
             );
             writer.add_all(upserts)
         };
-        verdict = input.read(&parser, &mut write)?.map(|(_, left_out)| left_out);
+        verdict = input.read(&parser, true, &mut write)?.map(|(_, counts)| counts);
         Ok(())
     });
     drop(progress);
     let imported = writing.context("the import is incomplete, and can be run again")?.entities;
-    let left_out =
+    let Counts { left_out, unfit, .. } =
         verdict.with_context(|| format!("the import of {name} has stopped after {}", count(imported)))?;
     if left_out > 0 {
         remark!("Left out {} of Datastore's own kinds, such as statistics.", count(left_out));
@@ -106,7 +120,9 @@ pub fn run(Args { file, common }: Args) -> Result<()> {
     match common.json {
         true => say!("{}", json!({ "imported": imported })),
         false => say!("imported {} into project {}", count(imported), common.project),
-    }
+    }?;
+    ensure!(unfit == 0, "the import is incomplete: it lacks the {} named above, and has all others", count(unfit));
+    Ok(())
 }
 
 impl Input {
@@ -121,25 +137,20 @@ impl Input {
         Ok(Input::One(file, start))
     }
 
-    /// Fails if the input should have more entities than these.
-    fn check_count(&self, found: u64) -> Result<()> {
-        let Input::Managed(Export { entities, .. }) = self else { return Ok(()) };
-        ensure!(
-            found >= *entities,
-            "the export should have {}, and its files have {found}. Copy it again",
-            count(*entities)
-        );
-        Ok(())
+    /// Fails if the input should have other counts than these.
+    fn check(&self, counts: &Counts) -> Result<()> {
+        let Input::Managed(export) = self else { return Ok(()) };
+        export.check_counts(counts.items, counts.bytes)
     }
 
-    /// Makes a pass, and returns the databases that the entities came from, and how many were left out. The outer error is that of
-    /// `take`, and the inner one the input's.
+    /// Makes a pass, and returns the databases that the entities came from. The outer error is that of `take`, and the inner one the input's.
     fn read(
         &self,
         parser: &Parser,
+        is_last: bool,
         take: &mut dyn FnMut(Vec<Operation>, f64) -> Result<()>,
-    ) -> Result<Result<(BTreeSet<String>, u64)>> {
-        let mut pass = Pass { parser, origins: Origins::default(), left_out: 0, take };
+    ) -> Result<Result<(BTreeSet<String>, Counts)>> {
+        let mut pass = Pass { parser, origins: Origins::default(), counts: Counts::default(), is_last, take };
         let mut verdict = Ok(());
         match self {
             Input::One(file, start) => {
@@ -160,7 +171,7 @@ impl Input {
                 }
             }
         }
-        Ok(verdict.map(|()| (pass.origins.databases, pass.left_out)))
+        Ok(verdict.map(|()| (pass.origins.databases, pass.counts)))
     }
 }
 
@@ -182,7 +193,7 @@ impl Pass<'_> {
             )
         } else {
             let mut lines = Lines::new(input);
-            self.read_all("line", || lines.take(BYTES_AT_ONCE), |line| parser.parse(line).map(Some), share)
+            self.read_all("line", || lines.take(BYTES_AT_ONCE), |line| parser.parse(line).map(Item::Entity), share)
         }
     }
 
@@ -190,7 +201,7 @@ impl Pass<'_> {
         &mut self,
         unit: &str,
         mut next: impl FnMut() -> Result<Vec<(u64, Vec<u8>)>>,
-        parse: impl Fn(&[u8]) -> Result<Option<Parsed>> + Sync,
+        parse: impl Fn(&[u8]) -> Result<Item> + Sync,
         share: &dyn Fn() -> f64,
     ) -> Result<Result<()>> {
         loop {
@@ -198,13 +209,26 @@ impl Pass<'_> {
                 Ok(some) if !some.is_empty() => some,
                 end => return Ok(end.map(drop)),
             };
+            self.counts.items += some.len() as u64;
+            self.counts.bytes += some.iter().map(|(_, bytes)| bytes.len() as u64).sum::<u64>();
             let parsed: Vec<_> =
                 some.into_par_iter().map(|(number, bytes)| (number, parse(&bytes))).collect();
             let mut upserts = Vec::with_capacity(parsed.len());
-            let mut add = |parsed: Option<Parsed>| {
-                self.left_out += u64::from(parsed.is_none());
-                let Some(Parsed { upsert, origin }) = parsed else { return Ok(()) };
-                self.origins.check(self.parser, origin).map(|()| upserts.push(upsert))
+            let mut add = |item| {
+                match item {
+                    Item::Entity(Parsed { upsert, origin }) => {
+                        self.origins.check(self.parser, origin)?;
+                        upserts.push(upsert);
+                    }
+                    Item::DatastoresOwn => self.counts.left_out += 1,
+                    Item::Unfit(why) => {
+                        self.counts.unfit += 1;
+                        if self.is_last {
+                            remark!("Cannot store {why:#}");
+                        }
+                    }
+                }
+                anyhow::Ok(())
             };
             let verdict = parsed.into_iter().try_for_each(|(number, parsed)| {
                 parsed.and_then(&mut add).with_context(|| format!("{unit} {number}"))

@@ -4,9 +4,9 @@ use std::collections::btree_map::{BTreeMap, Entry};
 
 use anyhow::{Context, Result, bail, ensure};
 use prost::Message;
-use quorate_entity::pb;
 use quorate_entity::pb::key::path_element::IdType;
 use quorate_entity::pb::value::ValueType;
+use quorate_entity::{MEANING_VECTOR, SECONDS, pb};
 
 // The meanings that decide a value's type. Any other is passed on.
 const TIME: i32 = 7;
@@ -16,6 +16,7 @@ const SHORT_BLOB: i32 = 16;
 const ENTITY: i32 = 19;
 const USER: i32 = 20;
 const COMPRESSED: i32 = 22;
+const POINT_WITHOUT_MEANING: i32 = 23;
 const EMPTY_LIST: i32 = 24;
 /// No entity that can be stored is nested so deeply.
 const MAX_NESTING: usize = 64;
@@ -28,6 +29,13 @@ struct Entity {
     indexed: Vec<Property>,
     #[prost(message, repeated, tag = "15")]
     unindexed: Vec<Property>,
+}
+
+/// An entity whose properties are not looked at.
+#[derive(Message)]
+struct Keyed {
+    #[prost(message, optional, tag = "13")]
+    key: Option<Key>,
 }
 
 #[derive(Message)]
@@ -141,15 +149,19 @@ struct ValueElement {
     name: String,
 }
 
-/// Decodes one record of an export.
-pub fn decode(record: &[u8]) -> Result<pb::Entity> {
-    decode_at(record, 0)
+/// The key of a record. One that has none is no entity at all.
+pub fn key_of(record: &[u8]) -> Result<pb::Key> {
+    let key = Keyed::decode(record).ok().and_then(|it| it.key).map(pb::Key::from);
+    key.filter(|key| !key.path.is_empty()).context("it is not an entity of a Datastore export")
 }
 
-fn decode_at(encoded: &[u8], depth: usize) -> Result<pb::Entity> {
+/// Decodes one record of an export.
+pub fn decode(record: &[u8]) -> Result<pb::Entity> {
+    convert(Entity::decode(record).context("its properties cannot be read")?, 0)
+}
+
+fn convert(Entity { key, mut indexed, mut unindexed }: Entity, depth: usize) -> Result<pb::Entity> {
     ensure!(depth < MAX_NESTING, "its entities are nested too deeply");
-    let Entity { key, mut indexed, mut unindexed } =
-        Entity::decode(encoded).context("it is not an entity of a Datastore export")?;
     indexed.retain(|it| !it.is_derived);
     let mut stashed = Vec::from_iter(unindexed.extract_if(.., |it| it.place.is_some_and(|place| place >= 0)));
     stashed.sort_by_key(|it| it.place);
@@ -171,8 +183,21 @@ fn decode_at(encoded: &[u8], depth: usize) -> Result<pb::Entity> {
             },
         }
     }
+    properties.values_mut().for_each(mark_vector);
     let key = key.map(pb::Key::from).filter(|key| !key.path.is_empty());
     Ok(pb::Entity { key, properties: properties.into_iter().collect() })
+}
+
+/// The file marks each element of a vector, and the API the array.
+fn mark_vector(value: &mut pb::Value) {
+    let is_marked = |it: &pb::Value| it.meaning == MEANING_VECTOR && it.exclude_from_indexes;
+    if let Some(ValueType::ArrayValue(pb::ArrayValue { values })) = &mut value.value_type
+        && !values.is_empty()
+        && values.iter().all(is_marked)
+    {
+        values.iter_mut().for_each(|it| (it.meaning, it.exclude_from_indexes) = (0, false));
+        (value.meaning, value.exclude_from_indexes) = (MEANING_VECTOR, true);
+    }
 }
 
 fn array(values: Vec<pb::Value>) -> pb::Value {
@@ -184,7 +209,7 @@ impl Property {
         let meaning = self.meaning;
         let (content, meaning) = match self.value.unwrap_or_default() {
             _ if meaning == EMPTY_LIST => return Ok(array(Vec::new())),
-            Value { integer: Some(micros), .. } if meaning == TIME => {
+            Value { integer: Some(micros), .. } if meaning == TIME && SECONDS.contains(&micros.div_euclid(1_000_000)) => {
                 let mut time = quorate_entity::timestamp(micros.rem_euclid(1_000_000) as u64);
                 time.seconds = micros.div_euclid(1_000_000);
                 (ValueType::TimestampValue(time), 0)
@@ -194,7 +219,11 @@ impl Property {
             Value { double: Some(it), .. } => (ValueType::DoubleValue(it), meaning),
             Value { bytes: Some(it), .. } => match meaning {
                 _ if self.meaning_uri == "ZLIB" => (ValueType::BlobValue(it.into()), COMPRESSED),
-                ENTITY => (ValueType::EntityValue(decode_at(&it, depth + 1)?), 0),
+                ENTITY => match Entity::decode(&it[..]) {
+                    Ok(entity) => (ValueType::EntityValue(convert(entity, depth + 1)?), 0),
+                    Err(_) => (ValueType::BlobValue(it.into()), meaning),
+                },
+                SHORT_BLOB if exclude_from_indexes => (ValueType::BlobValue(it.into()), meaning),
                 BLOB | SHORT_BLOB => (ValueType::BlobValue(it.into()), 0),
                 _ => match String::from_utf8(it) {
                     Ok(text) => (ValueType::StringValue(text), meaning),
@@ -206,7 +235,7 @@ impl Property {
                 if let ValueType::GeoPointValue(it) = &mut point {
                     (it.latitude, it.longitude) = (latitude, longitude);
                 }
-                (point, if meaning == POINT { 0 } else { meaning })
+                (point, if meaning == POINT { 0 } else { POINT_WITHOUT_MEANING })
             }
             Value { user: Some(it), .. } => (ValueType::EntityValue(it.into()), USER),
             Value { key: Some(KeyValue { application, elements, namespace, database }), .. } => {
@@ -305,11 +334,16 @@ mod tests {
             ),
             property("owner", 0, Value { key: Some(key), ..Value::default() }),
             property("user", 0, Value { user: Some(user), ..Value::default() }),
+            property("never", TIME, integer(i64::MAX)),
+            property("bare", 0, Value { point: Some(Point::default()), ..Value::default() }),
             property("flag", 0, Value { boolean: Some(false), ..Value::default() }),
         ];
         let unindexed = vec![
             item(Property { place: Some(1), ..property("list", ENTITY, bytes(&inner.encode_to_vec())) }),
             property("text", 15, bytes("é".as_bytes())),
+            property("digest", SHORT_BLOB, bytes(b"abc")),
+            property("opaque", ENTITY, bytes(b"\xe9")),
+            item(property("vector", MEANING_VECTOR, Value { double: Some(0.5), ..Value::default() })),
             property("latin", 0, bytes(b"\xe9")),
             Property { meaning_uri: "ZLIB".into(), ..property("packed", BLOB, bytes(b"abc")) },
         ];
@@ -325,6 +359,11 @@ mod tests {
                 "partitionId": { "projectId": "acme.com:mail", "namespaceId": "eu" }, "path": [{ "kind": "User", "id": "7" }],
             } },
             "user": { "meaning": 20, "entityValue": { "properties": { "email": { "stringValue": "ada@example.com", "excludeFromIndexes": true } } } },
+            "never": { "integerValue": i64::MAX.to_string(), "meaning": 7 },
+            "bare": { "geoPointValue": {}, "meaning": 23 },
+            "digest": { "blobValue": "YWJj", "meaning": 16, "excludeFromIndexes": true },
+            "opaque": { "blobValue": "6Q==", "meaning": 19, "excludeFromIndexes": true },
+            "vector": { "arrayValue": { "values": [{ "doubleValue": 0.5 }] }, "meaning": 31, "excludeFromIndexes": true },
             "flag": { "booleanValue": false },
             "text": { "stringValue": "é", "meaning": 15, "excludeFromIndexes": true },
             "latin": { "blobValue": "6Q==", "excludeFromIndexes": true },

@@ -1,7 +1,10 @@
 //! The records of a file in LevelDB's log format, which Datastore's managed export has.
 //!
 //! Such a file consists of blocks. A record is cut into *fragments*, each of which lies within one block and has a header of its own.
+//! No checksum ties a fragment to its neighbours, so a block that is zeroed or repeated would join the halves of two records.
 
+use std::collections::HashMap;
+use std::hash::BuildHasher;
 use std::io::Read;
 
 use anyhow::{Result, bail, ensure};
@@ -33,11 +36,31 @@ pub struct Records<'a> {
     /// How much of the block has been read.
     used: usize,
     number: u64,
+    /// How many blocks have been read.
+    blocks: u64,
+    /// The last block that has had each hash.
+    seen: HashMap<u64, u64>,
+    /// How many blocks before this one an equal one has come.
+    repeats: Option<u64>,
+    /// Some zeros have stood in place of a header.
+    is_padded: bool,
 }
 
 impl<'a> Records<'a> {
     pub fn new(input: impl Read + 'a) -> Records<'a> {
-        Records { input: Box::new(input), block: Vec::new(), used: 0, number: 0 }
+        let (block, used, number, blocks, seen, repeats, is_padded) = Default::default();
+        Records { input: Box::new(input), block, used, number, blocks, seen, repeats, is_padded }
+    }
+
+    /// Returns false at the end of the file.
+    fn next_block(&mut self) -> Result<bool> {
+        self.is_padded |= self.block.len() - self.used >= HEADER_BYTES;
+        self.block.clear();
+        (self.used, self.blocks) = (0, self.blocks + 1);
+        self.input.by_ref().take(BLOCK_BYTES as u64).read_to_end(&mut self.block)?;
+        let hash = self.seen.hasher().hash_one(&self.block);
+        self.repeats = self.seen.insert(hash, self.blocks).map(|earlier| self.blocks - earlier);
+        Ok(!self.block.is_empty())
     }
 
     /// The next records, each with its number, up to about so many bytes.
@@ -57,16 +80,15 @@ impl<'a> Records<'a> {
         let (mut record, number) = (None::<Vec<u8>>, self.number);
         loop {
             let rest = &self.block[self.used..];
-            // Writers fill the end of a block with zeros.
+            // Writers put zeros where no header fits into a block, and at the end of the file.
             if rest.iter().all(|&byte| byte == 0) {
-                self.block.clear();
-                self.used = 0;
-                if self.input.by_ref().take(BLOCK_BYTES as u64).read_to_end(&mut self.block)? == 0 {
+                if !self.next_block()? {
                     ensure!(record.is_none(), "the file ends within record {number}");
                     return Ok(None);
                 }
                 continue;
             }
+            ensure!(!self.is_padded, "zeros stand in place of record {number}, or of a part of it");
             let end = rest
                 .get(4..6)
                 .map(|length| HEADER_BYTES + usize::from(u16::from_le_bytes([length[0], length[1]])));
@@ -80,6 +102,9 @@ impl<'a> Records<'a> {
             );
             self.used += fragment.len();
             let kind = header[HEADER_BYTES - 1];
+            // Only blocks within a long value can be equal, since each record has a key of its own.
+            let is_repeated = matches!((kind, self.repeats), (WHOLE, Some(_)) | (FIRST, Some(1)));
+            ensure!(!is_repeated, "record {number} lies in a block that the file has twice");
             match (kind, &mut record) {
                 (WHOLE | FIRST, None) => record = Some(content.into()),
                 (MIDDLE | LAST, Some(begun)) if begun.len() < MAX_RECORD_BYTES => begun.extend(content),
@@ -135,6 +160,34 @@ mod tests {
         }
         // The checksum is that of LevelDB.
         assert_eq!(read(&[0xb8, 0x6d, 0x44, 0x4e, 1, 0, WHOLE, b'3']).unwrap(), [b"3"]);
+    }
+
+    /// Bug 9359. What a file alone cannot show must at least change the counts that a folder has.
+    #[test]
+    fn a_block_that_is_zeroed_doubled_or_cut_out_is_an_error_or_changes_the_counts() {
+        let counts = |records: &[Vec<u8>]| (records.len(), records.concat().len());
+        for seed in 0..30 {
+            let mut rng = fastrand::Rng::with_seed(seed);
+            let most = [300, BLOCK_BYTES, 4 * BLOCK_BYTES][seed as usize % 3];
+            let mut records = Vec::new();
+            while counts(&records).1 < 6 * BLOCK_BYTES {
+                let mut record = vec![0; rng.usize(20..most)];
+                rng.fill(&mut record);
+                records.push(record);
+            }
+            let file = log(&records);
+            let blocks = Vec::from_iter(file.chunks(BLOCK_BYTES));
+            for (place, &block) in blocks[..blocks.len() - 1].iter().enumerate() {
+                let with = |new: &[&[u8]]| read(&[&blocks[..place], new, &blocks[place + 1..]].concat().concat());
+                let is_seen = |new| with(new).ok().is_none_or(|found| counts(&found) != counts(&records));
+                let hole = rng.usize(..BLOCK_BYTES - 20);
+                assert!(with(&[&[0; BLOCK_BYTES]]).is_err(), "seed {seed}, block {place}");
+                assert!(with(&[&block[..hole], &vec![0; BLOCK_BYTES - hole]]).is_err());
+                let (doubled, is_within_a_record) = ([block, block], block[HEADER_BYTES - 1] == MIDDLE);
+                assert!(with(&doubled).is_err() || is_within_a_record, "seed {seed}, block {place}");
+                assert!(is_seen(&doubled) && is_seen(&[]), "seed {seed}, block {place}");
+            }
+        }
     }
 
     #[test]

@@ -70,3 +70,62 @@ fn a_managed_export_is_imported_whole_or_not_at_all() {
             .contains("imported 2 entities")
     );
 }
+
+/// A whole export of one file, whose metadata have these counts.
+fn write_export(desk: &Desk, records: &[Vec<u8>], [entities, bytes]: [usize; 2]) {
+    let mut part = field(2, &[b"all.export_metadata"]);
+    prost::encoding::uint64::encode(3, &(entities as u64), &mut part);
+    prost::encoding::uint64::encode(4, &(bytes as u64), &mut part);
+    let write = |name: &str, bytes: Vec<u8>| std::fs::write(desk.path().join(name), bytes).unwrap();
+    write("today.overall_export_metadata", log(&[b"3".into(), field(1, &[&part])]));
+    write("all.export_metadata", field(2, &[&field(2, &[b"output-0"])]));
+    write("output-0", log(records));
+}
+
+const IMPORT: &str = "quorate import today.overall_export_metadata";
+
+/// Bug 9359.
+#[test]
+fn a_managed_export_is_refused_unless_it_has_the_counts_of_its_metadata() {
+    let desk = Desk::new();
+    let _server = desk.serve("");
+    let records = [entity("User", "ada"), entity("User", "bob")];
+    let sizes = [records.concat().len(), log(&records).len()];
+    for counts in [[1, sizes[0]], [2, sizes[0] + 1], [2, sizes[1] - 1]] {
+        write_export(&desk, &records, counts);
+        desk.refuses(IMPORT, "Copy it again");
+    }
+    assert_eq!(desk.run("quorate export"), "");
+    for size in sizes {
+        write_export(&desk, &records, [2, size]);
+        desk.run(IMPORT);
+    }
+}
+
+/// Bugs 9351, 9353 and 9354.
+#[test]
+fn an_entity_that_cannot_be_stored_is_named_and_all_others_are_imported() {
+    let desk = Desk::new();
+    let _server = desk.serve("");
+    let with = |name, property: &[&[u8]]| [entity("User", name), field(15, property)].concat();
+    let number = field(5, &[&[0x21], &0.5_f64.to_le_bytes()]);
+    let records = [
+        with("ada", &[&field(3, &[b"__reserved__"])]),
+        with("bob", &[&[0x08, 31, 0x20, 1], &field(3, &[b"vector"]), &number]),
+        with("eve", &[&field(3, &[b"not UTF-8: \xe9"])]),
+        entity("__", "two"),
+        entity("___", "three"),
+    ];
+    write_export(&desk, &records, [5, 0]);
+    let said = desk.try_run(IMPORT).unwrap_err();
+    for words in ["Cannot store User/ada: ", "Cannot store User/eve: ", "lacks the 2 entities"] {
+        assert_eq!(said.matches(words).count(), 1, "{said}");
+    }
+    let stored = desk.run("quorate export");
+    assert!(stored.lines().count() == 3 && stored.contains(r#"[{"doubleValue":0.5}]"#), "{stored}");
+    assert_eq!(desk.run("quorate query 'SELECT * FROM User WHERE vector > 0.0' --json").trim(), "");
+
+    // A record that is no entity is damage.
+    write_export(&desk, &[entity("User", "new"), b"\xff".into()], [2, 0]);
+    desk.refuses(IMPORT, "nothing was imported");
+}
