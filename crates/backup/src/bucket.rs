@@ -148,7 +148,9 @@ impl Bucket {
         match self.link.carry(0, client.get_range(&path, 0..bytes)).await {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             // No range of an empty file can be read.
-            Err(_) if self.link.carry(0, client.head(&path)).await.is_ok_and(|it| it.size == 0) => Ok(Some(Bytes::new())),
+            Err(_) if self.link.carry(0, client.head(&path)).await.is_ok_and(|it| it.size == 0) => {
+                Ok(Some(Bytes::new()))
+            }
             read => read.map(Some).map_err(|it| self.explain(name, it)),
         }
     }
@@ -188,10 +190,13 @@ impl Bucket {
         let is_doomed = move |name: &str| {
             name.split_once('#').is_some_and(|(number, _)| number.parse().is_ok_and(|it: u64| it <= last))
         };
-        let unless_gone = |error: io::Error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) };
+        let unless_gone =
+            |error: io::Error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) };
         let delete = move |path| {
             fs::read_dir(path)?.try_for_each(|file| match file? {
-                file if file.file_name().to_str().is_some_and(is_doomed) => fs::remove_file(file.path()).or_else(unless_gone),
+                file if file.file_name().to_str().is_some_and(is_doomed) => {
+                    fs::remove_file(file.path()).or_else(unless_gone)
+                }
                 _ => Ok(()),
             })
         };

@@ -181,7 +181,8 @@ impl Chain {
 
     /// Its oldest garbage, as of the last [`Chain::tidy`].
     pub fn garbage(&self) -> Option<Garbage> {
-        let changed = self.changes.oldest().map(|since| Garbage { since: since.min(self.running), obstacle: None });
+        let changed =
+            self.changes.oldest().map(|since| Garbage { since: since.min(self.running), obstacle: None });
         Garbage::oldest(changed.iter().chain(&self.uncollected))
     }
 
@@ -284,7 +285,8 @@ impl Chain {
             self.put(self.next_file())?;
         }
         // Until the first base is old, a reader may need the files before it, if its writer could not read them.
-        let first = self.chapter.bases.first().filter(|base| is_old(base, horizon)).map_or(1, |base| base.first);
+        let first =
+            self.chapter.bases.first().filter(|base| is_old(base, horizon)).map_or(1, |base| base.first);
         let pause = (running.end - running.start) / COLLECTIONS_IN_A_PERIOD;
         if self.collected.is_none_or(|(time, spared)| spared != first || running.end.abs_diff(time) > pause) {
             self.collect(first);
@@ -296,7 +298,8 @@ impl Chain {
     fn collect(&mut self, first: u64) {
         self.collected = Some((self.running, first));
         let collect = || {
-            let is_passed = first > 1 && self.chapter.bases[0].time <= self.backup.tally_in(TallyFile::Latest)?.end();
+            let is_passed =
+                first > 1 && self.chapter.bases[0].time <= self.backup.tally_in(TallyFile::Latest)?.end();
             let first = if is_passed { first } else { 1 };
             self.backup.collect(self.shard, first, self.end).map(|()| first)
         };
@@ -306,7 +309,8 @@ impl Chain {
                 self.uncollected = None;
             }
             Err(error) => {
-                let replaced = self.footnote.ages.iter().find(|&&(base, _)| base == first).map(|&(_, ended)| ended);
+                let replaced =
+                    self.footnote.ages.iter().find(|&&(base, _)| base == first).map(|&(_, ended)| ended);
                 let since = self.uncollected.as_ref().map(|it| it.since).or(replaced).unwrap_or(self.running);
                 self.uncollected = Some(Garbage { since, obstacle: Some(error.to_string()) });
             }

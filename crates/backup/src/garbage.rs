@@ -65,12 +65,17 @@ impl Garbage {
     /// Fails if it has outlasted the promise at this running time. That is two retention periods, and a tenth of one for the copying.
     /// After a pause or a change of the retention, a backup needs one period to catch up, so its `uptime` counts too.
     pub fn check(&self, settings: &Settings, running: u64, uptime: u64) -> std::result::Result<(), String> {
-        let (retention, age) = (settings.retention_s.saturating_mul(1_000_000), running.saturating_sub(self.since));
+        let (retention, age) =
+            (settings.retention_s.saturating_mul(1_000_000), running.saturating_sub(self.since));
         let last_period = retention.saturating_add(retention / 10 + ROUNDS_MICROS);
-        if age <= retention.saturating_add(last_period) || (uptime <= last_period && self.obstacle.is_none()) {
+        if age <= retention.saturating_add(last_period) || (uptime <= last_period && self.obstacle.is_none())
+        {
             return Ok(());
         }
-        let why = self.obstacle.as_deref().unwrap_or("its new copies are late. See whether it lags, or raise its --pace");
+        let why = self
+            .obstacle
+            .as_deref()
+            .unwrap_or("its new copies are late. See whether it lags, or raise its --pace");
         Err(format!(
             "the backup may still have what was deleted {} s ago, which is over twice its retention: {why}",
             age / 1_000_000

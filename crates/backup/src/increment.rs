@@ -104,7 +104,13 @@ impl Filling {
     }
 
     /// Completes the index, and returns the parts of the file.
-    pub fn finish(mut self, index: &mut Index, newest: u64, footnote: &Footnote, changes: &Changes) -> Vec<Bytes> {
+    pub fn finish(
+        mut self,
+        index: &mut Index,
+        newest: u64,
+        footnote: &Footnote,
+        changes: &Changes,
+    ) -> Vec<Bytes> {
         self.close_block();
         (index.chapter.id, index.listings) = (self.id, self.listings);
         index.blocks = self.blocks.iter().map(|block| block.len() as u32).collect();
@@ -157,9 +163,16 @@ impl Increment {
         let mut offsets = vec![end as u64];
         index.blocks.iter().for_each(|&length| offsets.push(offsets[offsets.len() - 1] + u64::from(length)));
         match offsets[offsets.len() - 1] {
-            written if written == size => {
- Ok(Increment { name, number, index, newest, footnote, changes, mark: mark_of(&bytes), offsets })
-}
+            written if written == size => Ok(Increment {
+                name,
+                number,
+                index,
+                newest,
+                footnote,
+                changes,
+                mark: mark_of(&bytes),
+                offsets,
+            }),
             written => {
                 Err(backup.bucket.damaged(&name, format!("has {size} bytes, and was written with {written}")))
             }

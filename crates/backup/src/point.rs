@@ -50,9 +50,9 @@ pub struct Seed {
 }
 
 impl Origin {
-    /// Whether both name one moment of one backup, which may have grown in between.
+    /// Whether both name one moment of one backup, which may have grown in between. Its latest state counts as one moment.
     pub fn is_same_moment(&self, other: &Origin) -> bool {
-        let moment = |it: &Origin| (it.point.time, it.point.whole_until);
+        let moment = |it: &Origin| it.point.time.map(|time| (time, it.point.whole_until));
         self.label == other.label && moment(self) == moment(other)
     }
 }

@@ -61,8 +61,32 @@ pub fn variables_for(location: &Location) -> Result<[Variables; 3]> {
     Ok([environment(), file.unwrap_or_default(), location.variables.clone()])
 }
 
+/// The settings that each source of credentials needs. The first one names it.
+const SOURCES: [&[AmazonS3ConfigKey]; 5] = {
+    use AmazonS3ConfigKey::*;
+    [
+        &[AccessKeyId, SecretAccessKey],
+        &[WebIdentityTokenFile, RoleArn],
+        &[ContainerCredentialsRelativeUri],
+        &[ContainerCredentialsFullUri, ContainerAuthorizationTokenFile],
+        &[MetadataEndpoint],
+    ]
+};
+
+/// Whether a setting takes the place of another one of a lower rank, which the library might prefer.
+fn displaces(key: &AmazonS3ConfigKey, lower: &AmazonS3ConfigKey) -> bool {
+    use AmazonS3ConfigKey::{DefaultRegion, Endpoint, Region, S3Endpoint, Token};
+
+    match (key, lower, SOURCES.iter().find(|parts| parts[0] == *key)) {
+        (Region | DefaultRegion, Region | DefaultRegion, _) | (Endpoint, S3Endpoint, _) => true,
+        // A session token belongs to the access key beside it.
+        (_, _, Some(own)) => *lower == Token || SOURCES.iter().any(|it| it != own && it.contains(lower)),
+        _ => false,
+    }
+}
+
 fn configure(layers: &[Variables]) -> AmazonS3Builder {
-    use AmazonS3ConfigKey::{AccessKeyId, Checksum, Client, DisableBulkDelete, Token};
+    use AmazonS3ConfigKey::{Checksum, Client, DisableBulkDelete};
 
     // The library would end every request after 30 s, however large it is. The link has the deadlines.
     let mut settings = vec![(Client(ClientConfigKey::Timeout), "1 day")];
@@ -71,9 +95,7 @@ fn configure(layers: &[Variables]) -> AmazonS3Builder {
     for layer in layers {
         let own =
             Vec::from_iter(layer.iter().filter_map(|(name, value)| Some((config_key(name)?, &**value))));
-        // A session token belongs to the access key beside it.
-        let has_access_key = own.iter().any(|(key, _)| *key == AccessKeyId);
-        settings.retain(|(key, _)| *key != Token || !has_access_key);
+        settings.retain(|(lower, _)| !own.iter().any(|(key, _)| displaces(key, lower)));
         settings.extend(own);
     }
     // An empty value turns it off, for a server that refuses the header.
@@ -90,16 +112,7 @@ fn configure(layers: &[Variables]) -> AmazonS3Builder {
 /// Whether the settings name a whole source of credentials. Without one, the library would ask whatever answers at the address of
 /// EC2's metadata service. It also does that if a source lacks one of its parts.
 fn has_credentials(builder: &AmazonS3Builder) -> bool {
-    use AmazonS3ConfigKey::*;
-
-    let sources: [&[_]; 5] = [
-        &[AccessKeyId, SecretAccessKey],
-        &[WebIdentityTokenFile, RoleArn],
-        &[ContainerCredentialsRelativeUri],
-        &[ContainerCredentialsFullUri, ContainerAuthorizationTokenFile],
-        &[MetadataEndpoint],
-    ];
-    sources.iter().any(|parts| parts.iter().all(|key| builder.get_config_value(key).is_some()))
+    SOURCES.iter().any(|parts| parts.iter().all(|key| builder.get_config_value(key).is_some()))
 }
 
 /// Makes the client, and sends nothing. `file` is where credentials could be put.
@@ -172,8 +185,27 @@ mod tests {
 
     #[test]
     fn without_checksums_files_are_deleted_one_by_one() {
-        let singly = |file| configure(&[variables(file)]).get_config_value(&AmazonS3ConfigKey::DisableBulkDelete);
-        assert_eq!(["AWS_REGION=eu", "AWS_CHECKSUM_ALGORITHM="].map(singly), ["false", "true"].map(|it| Some(it.into())));
+        let singly =
+            |file| configure(&[variables(file)]).get_config_value(&AmazonS3ConfigKey::DisableBulkDelete);
+        assert_eq!(
+            ["AWS_REGION=eu", "AWS_CHECKSUM_ALGORITHM="].map(singly),
+            ["false", "true"].map(|it| Some(it.into()))
+        );
+    }
+
+    /// Bug 9357.
+    #[test]
+    fn the_file_outranks_the_environment_however_each_names_a_setting() {
+        use AmazonS3ConfigKey::{AccessKeyId, Region, S3Endpoint, SecretAccessKey};
+        let environment = variables("AWS_ACCESS_KEY_ID=old AWS_SECRET_ACCESS_KEY=old AWS_REGION=old AWS_ENDPOINT_URL_S3=old");
+        let are_old = |file| {
+            let builder = configure(&[environment.clone(), variables(file)]);
+            assert!(has_credentials(&builder));
+            [AccessKeyId, SecretAccessKey, Region, S3Endpoint].map(|it| builder.get_config_value(&it) == Some("old".into()))
+        };
+        assert_eq!(are_old("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI=/new"), [false, false, true, true]);
+        assert_eq!(are_old("AWS_DEFAULT_REGION=new AWS_ENDPOINT_URL=new"), [true, true, false, false]);
+        assert_eq!(are_old("AWS_SECRET_ACCESS_KEY=new AWS_ROLE_ARN=new"), [true, false, true, true]);
     }
 
     #[test]

@@ -68,7 +68,10 @@ pub(crate) fn normalize(
             normalize_embedded(scope, entity, nesting.inner()?, out)
         })?,
         Content::Array(array) => {
-            require!(!value.excluded || value.meaning == MEANING_VECTOR, "an array cannot be excluded from indexes: exclude its values");
+            require!(
+                !value.excluded || value.meaning == MEANING_VECTOR,
+                "an array cannot be excluded from indexes: exclude its values"
+            );
             wire::put_message(out, field::ARRAY, array.len(), |out| {
                 normalize_array(scope, array, nesting.inner()?, out)
             })?;

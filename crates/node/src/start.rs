@@ -82,6 +82,7 @@ impl Node {
         }
         crate::backup::keep_log(&store, &map);
         let id = settle_identity(&store, &config, &map)?;
+        membership::forget_earlier_cluster(&mut counter, &map, id, ticket, &saved)?;
         let shards = membership::shards_to_found(&map, id, ticket, &saved);
         crate::backup::restore_shards(&store, &config, &map, shards, waiting).await?;
         membership::found_replicas(&store, &mut counter, &map, id, ticket, &mut saved)?;

@@ -42,7 +42,7 @@ pub async fn run(args: Args) -> Result<()> {
         print(&report)?;
     }
     if let Some(path) = &args.html {
-        std::fs::write(path, report.html()).with_context(|| format!("cannot write {}", path.display()))?;
+        crate::output::write_file(path, report.html())?;
     }
     report.verdict()?;
     if args.strict { report.verdict_on_targets() } else { Ok(()) }

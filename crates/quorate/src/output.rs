@@ -4,7 +4,9 @@
 //! operator's terminal, everything that is printed passes through [`printable`].
 
 use std::fmt::Display;
+use std::fs::File;
 use std::io::{self, ErrorKind, Write};
+use std::path::Path;
 
 use anyhow::{Context, Result};
 pub use quorate_trace::is_control;
@@ -53,8 +55,20 @@ pub fn quoted(word: &str) -> String {
 /// The flags and the operand of such a command, each after a space. No value can pass for a flag.
 pub fn arguments(flags: impl IntoIterator<Item = (&'static str, String)>, operand: &str) -> String {
     let after = |word: &str, marker| if word.starts_with('-') { marker } else { " " };
-    let flags = flags.into_iter().map(|(flag, value)| format!(" {flag}{}{}", after(&value, "="), quoted(&value)));
+    let flags =
+        flags.into_iter().map(|(flag, value)| format!(" {flag}{}{}", after(&value, "="), quoted(&value)));
     format!("{}{}{}", String::from_iter(flags), after(operand, " -- "), quoted(operand))
+}
+
+/// Writes a file that is a command's result. Some file systems report a failed write only once it is synced.
+pub fn write_file(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
+    let write = |mut file: File| file.write_all(contents.as_ref()).and_then(|()| sync_if_file(&file));
+    File::create(path).and_then(write).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// A pipe or a terminal cannot be synced.
+pub fn sync_if_file(file: &File) -> io::Result<()> {
+    if file.metadata()?.is_file() { file.sync_all() } else { Ok(()) }
 }
 
 pub fn print(text: impl Display) -> Result<()> {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use quorate_backup::{Backup, Error, Origin, Patience, Restored, show_time};
+use quorate_backup::{Backup, Error, Origin, Patience, Restored, Seed, show_time};
 use quorate_cluster::{ClusterMap, ID_COUNTER_GROUP};
 use quorate_protocol::Shard;
 use quorate_storage::{Founded, Store};
@@ -84,13 +84,20 @@ pub async fn restore_shards(
         return if is_ignored { Err(why.into()) } else { Ok(()) };
     };
     let seed = config.seed()?.filter(|seed| seed.origin.is_same_moment(&origin));
-    let location = seed.map(|seed| seed.location).ok_or_else(|| {
-        format!(
-            "a restore to {} has not ended in {}. Start it with the same backup and time again, or begin again with new data folders",
-            show_time(map.offsets().time_of(origin.point.whole_until)),
+    let time = show_time(map.offsets().time_of(origin.point.whole_until));
+    let Some(Seed { location, origin: asked, .. }) = seed else {
+        let flag = if origin.point.time.is_some() { "that time" } else { "no --time" };
+        return Err(format!(
+            "a restore to {time} has not ended in {}. Start it with the same backup and {flag} again, or begin again with new data folders",
             config.data.display()
         )
-    })?;
+        .into());
+    };
+    if asked.point.whole_until != origin.point.whole_until {
+        tracing::warn!(
+            "going on with an interrupted restore as of {time}, which may lack the backup's later writes. To have those, begin again with new data folders"
+        );
+    }
     let ranges = shards.iter().map(|shard| shard.bounds(config.cluster.shards));
     let ranges = Vec::from_iter(ranges.map(|(first, last)| first..=last));
     // Without its version, an emptied group would seem to have been empty at any `read_time`. Founders of version 12 leave

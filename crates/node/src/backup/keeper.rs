@@ -190,12 +190,15 @@ impl Backups {
                     Ok(progress) => match self.finds_end(settings, shard, &known, &progress).await {
                         Ok(true) if holder != self.node.id() => Ok(progress),
                         Err(why) => return Progress { trouble: Some(why), ..known },
-                        Ok(_) if progress.trouble.is_some() => Ok(Progress { trouble: progress.trouble, ..known.clone() }),
+                        Ok(_) if progress.trouble.is_some() => {
+                            Ok(Progress { trouble: progress.trouble, ..known.clone() })
+                        }
                         Ok(_) => {
                             is_in_doubt = true;
                             Err(format!(
                                 "{} does not find its file {}. See whether both have the same folder mounted",
-                                self.node.config().name, progress.end
+                                self.node.config().name,
+                                progress.end
                             ))
                         }
                     },
@@ -248,7 +251,13 @@ impl Backups {
     }
 
     /// Whether this node finds the last increment of another's round in the store. The other may have written to a copy of the folder.
-    async fn finds_end(&self, settings: &Settings, shard: Shard, known: &Progress, progress: &Progress) -> Answer<bool> {
+    async fn finds_end(
+        &self,
+        settings: &Settings,
+        shard: Shard,
+        known: &Progress,
+        progress: &Progress,
+    ) -> Answer<bool> {
         let (end, mark) = (progress.end, progress.mark.0);
         if end == known.end && [0, known.mark.0].contains(&mark) {
             return Ok(true);

@@ -310,7 +310,9 @@ impl Backups {
                 may_have_more_gaps,
                 saved_until,
                 trouble,
-                garbage_age_s: garbage.as_ref().map(|it| self.node.running_time().saturating_sub(it.since) / 1_000_000),
+                garbage_age_s: garbage
+                    .as_ref()
+                    .map(|it| self.node.running_time().saturating_sub(it.since) / 1_000_000),
                 undeleted: garbage.and_then(|it| it.obstacle),
                 overdue,
             });

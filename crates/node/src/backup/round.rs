@@ -12,7 +12,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use quorate_backup::{Appended, Chain, Draft, Error, Garbage, KeyFingerprint, Result, Saving, Settings, TallyFile};
+use quorate_backup::{
+    Appended, Chain, Draft, Error, Garbage, KeyFingerprint, Result, Saving, Settings, TallyFile,
+};
 use quorate_cluster::{ClusterMap, SYSTEM_GROUP};
 use quorate_protocol::version::Feature;
 use quorate_protocol::{AcceptorState, Disk, GroupId, NodeId, Shard};

@@ -127,6 +127,23 @@ pub fn shards_to_found(map: &ClusterMap, me: NodeId, ticket: FounderTicket, save
     map.shards().filter(is_due).collect()
 }
 
+/// If the map names this very process, what the counter knows is of an earlier cluster of the same name. A later process could not tell
+/// that, so this must come before anything that takes long, such as a restore.
+pub fn forget_earlier_cluster(
+    counter: &mut Counter,
+    map: &ClusterMap,
+    me: NodeId,
+    ticket: FounderTicket,
+    saved: &[Saved],
+) -> std::io::Result<()> {
+    if map.creation.tickets[me.region.index()].get(usize::from(me.number)) != Some(&ticket) {
+        return Ok(());
+    }
+    let partitions = Partition::all(saved.len() as u16).zip(saved);
+    partitions.filter(|(_, saved)| is_unwritten(saved)).for_each(|(partition, _)| counter.forget(partition));
+    counter.raise(&[])
+}
+
 /// Writes this node's replicas of the first map, if the map names its ticket and the store was never written.
 ///
 /// If the node has restarted since it handed in the ticket, the folder may be a copy from before the node
@@ -170,8 +187,6 @@ pub fn found_replicas(
     }
     let stamps = store.sync()?;
     if *enlisted == ticket && !stamps.is_empty() {
-        // What the counter knows is of an earlier cluster of the same name.
-        stamps.iter().for_each(|&(partition, _)| counter.forget(partition));
         counter.raise(&stamps)?;
     }
     if founded > 0 {

@@ -40,7 +40,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 pub use addresses::{load_addresses, load_moves, save_addresses};
-pub use bootstrap::{create_alone, draw_ticket, found_replicas, shards_to_found};
+pub use bootstrap::{create_alone, draw_ticket, forget_earlier_cluster, found_replicas, shards_to_found};
 pub use create::{Created, create_cluster};
 pub use directory::{load_map, save_map};
 pub use epochs::load_salvage_order;

@@ -13,7 +13,7 @@ use quorate_node::{Config, Founder, Quorum, issue_certificate};
 use toml::toml;
 
 use crate::cert::DEFAULT_DAYS;
-use crate::output::say;
+use crate::output::{say, write_file};
 
 /// The file that names the backup which the founders begin with.
 const SEED: &str = "restore.json";
@@ -162,8 +162,8 @@ pub fn run(args: &Args) -> Result<()> {
     let files = files.collect::<Result<Vec<_>>>()?;
 
     fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
-    indexes.map(|text| fs::write(out.join("index.yaml"), text)).transpose()?;
-    seed.as_ref().map(|seed| fs::write(out.join(SEED), seed)).transpose()?;
+    indexes.map(|text| write_file(&out.join("index.yaml"), text)).transpose()?;
+    seed.as_ref().map(|seed| write_file(&out.join(SEED), seed)).transpose()?;
     say!("Cluster {id}. Start these, each on its machine:")?;
     let insecure = if exposed && root.is_none() { " --insecure" } else { "" };
     if !args.no_tls {
@@ -171,7 +171,7 @@ pub fn run(args: &Args) -> Result<()> {
     }
     for (name, machine, text) in files {
         let path = out.join(format!("{name}.toml"));
-        fs::write(&path, text)?;
+        write_file(&path, text)?;
         if !args.no_tls {
             issue_certificate(&out.join("certs"), &id, name, &[machine.bare_host().into()], DEFAULT_DAYS)?;
         }
@@ -200,7 +200,8 @@ pub fn run(args: &Args) -> Result<()> {
     }
     if let Some((secret, _)) = root {
         let path = out.join("root.token");
-        writeln!(fs::File::options().write(true).create_new(true).mode(0o600).open(&path)?, "{secret}")?;
+        let mut file = fs::File::options().write(true).create_new(true).mode(0o600).open(&path)?;
+        writeln!(file, "{secret}").and_then(|()| file.sync_all())?;
         say!("Keep {} off the nodes: it may do anything, such as `quorate token create`.", path.display())?;
     }
     Ok(())

@@ -9,7 +9,7 @@ use quorate_node::{Config, issue_certificate};
 
 use super::init::{Machine, parse_machine};
 use crate::cert::DEFAULT_DAYS;
-use crate::output::say;
+use crate::output::{say, write_file};
 
 /// Write the configuration file and the certificate of a node that is to join a cluster
 ///
@@ -84,7 +84,7 @@ pub fn run(Args { machine, out, name }: &Args) -> Result<()> {
             DEFAULT_DAYS,
         )?;
     }
-    fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))?;
+    write_file(&path, text)?;
     say!("Start this on its machine, and then give it its share with `quorate cluster add {name}`:")?;
     say!("  quorate node --config {}", path.display())
 }

@@ -33,7 +33,9 @@ pub fn parse_key(text: &str, partition: &pb::PartitionId) -> Result<pb::Key> {
     }
     for part in parts.iter().skip(1).step_by(2) {
         if let Some(id) = part.parse::<i64>().ok().filter(|id| id.to_string() != *part) {
-            bail!("in the key {text}, {part} may mean an id or a name. Write {id} for the id, or \"{part}\" for the name, and keep a shell from dropping those quotes");
+            bail!(
+                "in the key {text}, {part} may mean an id or a name. Write {id} for the id, or \"{part}\" for the name, and keep a shell from dropping those quotes"
+            );
         }
     }
     let unquote = |part: &str| serde_json::from_str(part).unwrap_or_else(|_| part.to_owned());
@@ -183,7 +185,9 @@ mod tests {
     fn digits_that_no_id_is_shown_as_are_not_taken_for_one() {
         let id_of = |text: &str| parse_key(text, &Default::default()).map(|it| it.path[0].id_type.clone());
         for name in ["007", "+4912345", "-0"] {
-            assert!(id_of(&format!("User/{name}")).is_err_and(|it| it.to_string().contains("an id or a name")));
+            assert!(
+                id_of(&format!("User/{name}")).is_err_and(|it| it.to_string().contains("an id or a name"))
+            );
             assert_eq!(id_of(&format!("007/\"{name}\"")).unwrap(), Some(IdType::Name(name.into())));
         }
         assert_eq!(id_of("User/-70").unwrap(), Some(IdType::Id(-70)));

@@ -156,6 +156,15 @@ pub fn run(args: Args) -> Result<()> {
     }
     ensure!(newer == 0 || args.keep_newer || args.discard_newer, "nothing was restored: {choice}");
     differences.retain(|it| args.discard_newer || !it.is_newer());
+    if let Some(deleted) = differences.iter_mut().find(|it| it.key.path.len() == 1)
+        && args.keep_newer
+        && newer > 0
+    {
+        match last_state_of_root(&args, &client, &root) {
+            Ok(last) => deleted.past = Some(last),
+            Err(why) => remark!("{name} comes back as it was at {time}, so its counters may be behind the newer entities: {why:#}"),
+        }
+    }
     crate::operator::ttl::check_none_expired(&client, project, differences.iter().flat_map(|it| &it.past))
         .context("nothing was restored")?;
     differences.iter().for_each(|it| _ = in_place.remove(&it.key.encode_to_vec()));
@@ -214,6 +223,25 @@ fn read_past(args: &Args, root: &pb::Key) -> Result<(Entities, String, String)> 
         .flat_map(|it| it.entities)
         .map(|(_, row)| pb::EntityResult::decode(row).map(by_key));
     Ok((entities.collect::<Result<_, _>>()?, show_time(time), partners))
+}
+
+/// A deleted root as it last was. Its counters are then no lower than the numbers that newer entities have taken from them.
+fn last_state_of_root(args: &Args, client: &Client, root: &pb::Key) -> Result<pb::Entity> {
+    let is_root = |entity: &pb::Entity| entity.key.as_ref().is_some_and(|key| key.path.len() == 1);
+    let mut deleted = None;
+    tree::each_batch(client, root, tree::under(root, "__deleted__"), 0, |batch| {
+        deleted = deleted.or(batch.iter().find(|it| it.entity.as_ref().is_some_and(is_root)).map(|it| it.version));
+        Ok(())
+    })?;
+    let before = deleted.context("the group has forgotten when its root was deleted")? as u64 - 1;
+    let (backup, target) = (args.key.open(&args.from)?, &args.common.target);
+    if backup::status(target)?.running.is_some_and(|running| running.id == backup.label().id) {
+        backup::wait(target, Duration::MAX)?;
+    }
+    let time = backup.tally()?.offsets.time_of(before);
+    let rows = read_group(&backup, quorate_entity::group_of(root)?, Some(time))?.into_iter().flat_map(|it| it.entities);
+    let mut entities = rows.filter_map(|(_, row)| pb::EntityResult::decode(row).ok()?.entity);
+    entities.find(is_root).context("the backup lacks its last state")
 }
 
 fn read_group(backup: &Backup, group: GroupId, time: Option<u64>) -> Result<Option<Restored>> {
@@ -288,8 +316,9 @@ fn save(args: &Args, name: &str, present: Entities) -> Result<String> {
         ("--database", database.as_ref()),
         ("--namespace", namespace.as_ref()),
     ];
-    let flags =
-        Vec::from_iter(place.into_iter().filter_map(|(flag, value)| Some((flag, value?.clone()))).chain(target.flags()));
+    let flags = Vec::from_iter(
+        place.into_iter().filter_map(|(flag, value)| Some((flag, value?.clone()))).chain(target.flags()),
+    );
     let [group, file] = [name, &path.to_string_lossy()].map(|it| arguments(flags.clone(), it));
     Ok(format!("quorate delete --recursive{group} && quorate import{file}"))
 }

@@ -152,7 +152,8 @@ impl RestoreFrom {
             remark!("Restoring {} of {url} as of {time}, into a new cluster.", megabytes(bytes));
             if self.time.is_some() {
                 remark!(
-                    "Groups that were erased later come back. `quorate backup erasures --from {} --since {time}` names them.", quoted(url)
+                    "Groups that were erased later come back. `quorate backup erasures --from {} --since {time}` names them.",
+                    quoted(url)
                 );
             }
             let origin = Origin { label: backup.label().clone(), point };

@@ -55,7 +55,8 @@ pub fn list(backup: &Backup, since: u64, as_json: bool) -> Result<()> {
                 json!({ "erased": time, "project": project_id, "database": database_id, "namespace": namespace_id, "key": key })
             )?,
             false => {
-                let places = [("--project", project_id), ("--database", database_id), ("--namespace", namespace_id)];
+                let places =
+                    [("--project", project_id), ("--database", database_id), ("--namespace", namespace_id)];
                 say!("{time} {}", arguments(places.into_iter().filter(|(_, name)| !name.is_empty()), &key))?
             }
         }

@@ -212,7 +212,7 @@ impl Destination {
 
     /// Gives a file its name, durably.
     pub fn finish(&self) -> Result<()> {
-        let Some(path) = &self.path else { return Ok(()) };
+        let Some(path) = &self.path else { return Ok(crate::output::sync_if_file(&self.file)?) };
         self.file.sync_all()?;
         remove(&path.with_added_extension(BOOKMARK))?;
         fs::rename(path.with_added_extension(PARTIAL), path)?;

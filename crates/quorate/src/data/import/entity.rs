@@ -71,10 +71,12 @@ impl Parser {
     /// The same for a record of Datastore's export.
     pub fn parse_record(&self, record: &[u8]) -> Result<Item> {
         let (key, flaw) = match older::decode(record) {
-            Ok(entity) if entity.key.as_ref().is_some_and(|key| !is_datastores_own(key)) => match self.check(entity) {
-                Ok(parsed) => return Ok(Item::Entity(parsed)),
-                Err(why) => (older::key_of(record)?, Some(why)),
-            },
+            Ok(entity) if entity.key.as_ref().is_some_and(|key| !is_datastores_own(key)) => {
+                match self.check(entity) {
+                    Ok(parsed) => return Ok(Item::Entity(parsed)),
+                    Err(why) => (older::key_of(record)?, Some(why)),
+                }
+            }
             other => (older::key_of(record)?, other.err()),
         };
         Ok(match flaw {

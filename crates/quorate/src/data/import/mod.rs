@@ -92,9 +92,8 @@ pub fn run(Args { file, common }: Args) -> Result<()> {
             progress.show("checked", *checked, Some(share));
             Ok(())
         });
-        let whole = checking
-            .flatten()
-            .and_then(|(databases, counts)| input.check(&counts).map(|()| databases));
+        let whole =
+            checking.flatten().and_then(|(databases, counts)| input.check(&counts).map(|()| databases));
         parser.databases = Some(whole.with_context(|| format!("nothing was imported from {name}"))?);
     }
     let mut verdict = Ok(Counts::default());
@@ -121,7 +120,11 @@ pub fn run(Args { file, common }: Args) -> Result<()> {
         true => say!("{}", json!({ "imported": imported })),
         false => say!("imported {} into project {}", count(imported), common.project),
     }?;
-    ensure!(unfit == 0, "the import is incomplete: it lacks the {} named above, and has all others", count(unfit));
+    ensure!(
+        unfit == 0,
+        "the import is incomplete: it lacks the {} named above, and has all others",
+        count(unfit)
+    );
     Ok(())
 }
 
@@ -193,7 +196,12 @@ impl Pass<'_> {
             )
         } else {
             let mut lines = Lines::new(input);
-            self.read_all("line", || lines.take(BYTES_AT_ONCE), |line| parser.parse(line).map(Item::Entity), share)
+            self.read_all(
+                "line",
+                || lines.take(BYTES_AT_ONCE),
+                |line| parser.parse(line).map(Item::Entity),
+                share,
+            )
         }
     }
 

@@ -209,7 +209,9 @@ impl Property {
         let meaning = self.meaning;
         let (content, meaning) = match self.value.unwrap_or_default() {
             _ if meaning == EMPTY_LIST => return Ok(array(Vec::new())),
-            Value { integer: Some(micros), .. } if meaning == TIME && SECONDS.contains(&micros.div_euclid(1_000_000)) => {
+            Value { integer: Some(micros), .. }
+                if meaning == TIME && SECONDS.contains(&micros.div_euclid(1_000_000)) =>
+            {
                 let mut time = quorate_entity::timestamp(micros.rem_euclid(1_000_000) as u64);
                 time.seconds = micros.div_euclid(1_000_000);
                 (ValueType::TimestampValue(time), 0)

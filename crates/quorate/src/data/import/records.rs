@@ -178,7 +178,8 @@ mod tests {
             let file = log(&records);
             let blocks = Vec::from_iter(file.chunks(BLOCK_BYTES));
             for (place, &block) in blocks[..blocks.len() - 1].iter().enumerate() {
-                let with = |new: &[&[u8]]| read(&[&blocks[..place], new, &blocks[place + 1..]].concat().concat());
+                let with =
+                    |new: &[&[u8]]| read(&[&blocks[..place], new, &blocks[place + 1..]].concat().concat());
                 let is_seen = |new| with(new).ok().is_none_or(|found| counts(&found) != counts(&records));
                 let hole = rng.usize(..BLOCK_BYTES - 20);
                 assert!(with(&[&[0; BLOCK_BYTES]]).is_err(), "seed {seed}, block {place}");

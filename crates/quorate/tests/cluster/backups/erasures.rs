@@ -56,7 +56,9 @@ fn the_list_of_erasures_has_the_latest_and_a_shell_takes_its_lines_for_the_same_
     let lines = desk.run(&format!("quorate backup erasures --since {before}"));
     assert_eq!(lines.lines().count(), 3, "{lines}");
     each("put");
-    lines.lines().for_each(|line| drop(desk.run(&format!("quorate erase {}", line.split_once(' ').unwrap().1))));
+    lines
+        .lines()
+        .for_each(|line| drop(desk.run(&format!("quorate erase {}", line.split_once(' ').unwrap().1))));
     let left = desk.run("quorate export");
     assert!(left.lines().count() == 1 && left.contains(r#""id":"4711""#), "{left}");
     assert!(!desk.path().join("ran").exists());

@@ -14,7 +14,9 @@ fn is_in(files: impl IntoIterator<Item = Vec<u8>>, marker: &str) -> bool {
     let has = |bytes: &[u8]| bytes.windows(marker.len()).any(|it| it == marker.as_bytes());
     let has_block = |rest: &[u8]| {
         let frame = quorate_storage::zstd::is_frame(rest).then_some(rest).into_iter();
-        let mut blocks = frame.flat_map(|rest| (1..=rest.len()).find_map(|end| quorate_storage::zstd::decompress(&rest[..end], 1 << 20)));
+        let mut blocks = frame.flat_map(|rest| {
+            (1..=rest.len()).find_map(|end| quorate_storage::zstd::decompress(&rest[..end], 1 << 20))
+        });
         blocks.any(|block| has(&block))
     };
     files.into_iter().any(|file| has(&file) || (0..file.len()).any(|start| has_block(&file[start..])))
@@ -57,14 +59,18 @@ async fn what_a_node_writes_to_a_copy_of_the_backup_does_not_count() {
     install(&desk);
     let rig = Rig::start_with(|options| {
         options.shards = Some(10);
-        let file = credentials.display().to_string();
+        let file = credentials.clone().into();
         options.environment.push(("eu-west-1".into(), "QUORATE_BACKUP_CREDENTIALS_FILE".into(), file));
     })
     .await;
     desk.equip(&rig);
     let at = format!("--endpoint {}", rig.node(UsEast).endpoint);
     let write = |id| {
-        let line = |user| format!(r#"{{"key":{{"path":[{{"kind":"User","id":"{user}"}},{{"kind":"Message","id":"{id}"}}]}}}}"#);
+        let line = |user| {
+            format!(
+                r#"{{"key":{{"path":[{{"kind":"User","id":"{user}"}},{{"kind":"Message","id":"{id}"}}]}}}}"#
+            )
+        };
         fs::write(desk.path().join("lines"), Vec::from_iter((1..=100).map(line)).join("\n")).unwrap();
         desk.run(&format!("quorate import lines {at}"));
     };

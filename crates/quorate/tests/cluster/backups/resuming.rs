@@ -66,3 +66,50 @@ fn verify_outlasts_a_throttled_store_but_not_a_denial() {
     store.decide_by(|it| if it.target.contains("shards/00009/0") { Fate::Status(403) } else { Fate::Served });
     desk.refuses(&format!("quorate backup verify --from {URL}"), "403");
 }
+
+/// Bug 9256.
+#[test]
+fn a_restore_of_the_latest_state_goes_on_although_the_backup_has_grown() {
+    let ((desk, store, all), host) = (stopped_backup(), crate::machines::new_host());
+    let init = |out| desk.run(&format!("quorate cluster init --shards 4 a={host} --out {out} --restore-from {URL}"));
+    init("new");
+    let _original = desk.serve("");
+    desk.run(&format!("quorate put User/later && quorate backup start --to {URL} && quorate backup wait && quorate backup stop"));
+    init("later");
+    desk.run(r#"sed -i '1i counter_dir = "."' new/a-1.toml"#);
+    store.decide_by(|it| if it.target.contains("shards/00009/0") { Fate::Status(403) } else { Fate::Served });
+    let creating = desk.spawn("quorate cluster create --config new/a-1.toml");
+    desk.refuses("quorate node --config new/a-1.toml", "the restore has failed");
+    drop(creating);
+
+    store.decide_by(|_| Fate::Served);
+    desk.run("cp later/restore.json new");
+    let _node = desk.spawn("quorate node --config new/a-1.toml 2> said");
+    let read = format!("export QUORATE_ENDPOINT={host}:8081; quorate status --wait >&2 && quorate export");
+    assert_eq!(desk.run(&read), all);
+    desk.run("grep 'going on with an interrupted restore as of' said");
+}
+
+/// Bug 9258.
+#[test]
+fn a_second_restore_with_the_same_files_outlasts_a_restart_of_its_founders() {
+    let (desk, store, all) = stopped_backup();
+    let [a, b, c] = [(); 3].map(|()| crate::machines::new_host());
+    desk.run(&format!("quorate cluster init --shards 4 a={a} b={b} c={c} --no-tls --out new --restore-from {URL}"));
+    desk.run(r#"sed -i '1i counter_dir = "."' new/?-1.toml"#);
+    let start = || ["a", "b", "c"].map(|it| desk.spawn(&format!("quorate node --config new/{it}-1.toml")));
+    let create = || desk.spawn("quorate cluster create --config new/a-1.toml");
+    let healthy = format!("export QUORATE_ENDPOINT={a}:8081; quorate status --wait >&2");
+    let first = (start(), create());
+    desk.run(&format!("{healthy} && for n in $(seq 20); do quorate put User/$n state=later; done"));
+    drop(first);
+
+    desk.run("rm -r new/data");
+    store.decide_by(|it| if it.target.contains("shards/00009/0") { Fate::Status(403) } else { Fate::Served });
+    let (mut nodes, creating) = (start(), create());
+    nodes.iter_mut().for_each(|node| assert!(!node.0.wait().unwrap().success()));
+    drop((nodes, creating));
+    store.decide_by(|_| Fate::Served);
+    let _nodes = start();
+    assert_eq!(desk.run(&format!("{healthy} && quorate export")), all);
+}
