@@ -34,7 +34,7 @@ pub use commands::{Command, Progress, Share, retirement_notice};
 pub use creation::{Creation, CreationAnswer, CreationStep, FounderTicket};
 pub use directory::Directory;
 pub use epoch::{Epoch, Epochs, MapVersion};
-pub use expiry::{Clocks, Expiry};
+pub use expiry::{Clocks, Expiry, ExpiryChange, Obstacle, Present, Reckoning, at_the_least};
 pub use map::{ClusterMap, ID_COUNTER_GROUP, Member, ONE_NODE_ONLY, Place, Role, SYSTEM_GROUP, first_holder};
 pub use moves::{Step, has_been_succeeded};
 pub use preferences::{Preferences, USUAL_WEIGHT};

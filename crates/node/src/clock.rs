@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicI64, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quorate_cluster::Directory;
+use quorate_cluster::{Clocks, Directory, Reckoning, at_the_least};
 use quorate_entity::Offsets;
 use quorate_protocol::version::Feature;
 use quorate_protocol::{Instant, PerRegion, Quorum, RegionId};
@@ -101,6 +101,8 @@ struct Sample {
     system: i64,
     shown: i64,
     confirmed: Option<i64>,
+    /// What its system clock showed, as it has told that.
+    told: u64,
 }
 
 /// A moment that seems to lie in the future is not recent: the clock has jumped backwards since.
@@ -286,15 +288,33 @@ impl WallClock {
         self.lead.load(SeqCst)
     }
 
+    /// The least that each other region's clock shows by now, if it has been heard lately.
+    fn shown_by_others(&self) -> PerRegion<Option<u64>> {
+        let (state, now) = (self.state.lock(), now());
+        self.quorum.each(|region| {
+            let sample = state.samples[region.index()].filter(|it| is_within(VALID_FOR_US, it.taken, now))?;
+            Some(sample.told.saturating_add(at_the_least(now.0 - sample.taken.0)))
+        })
+    }
+
+    /// The same, with this node's clock for its `own` region.
+    pub fn shown_by_regions(&self, own: RegionId) -> PerRegion<Option<u64>> {
+        let mut shown = self.shown_by_others();
+        shown[own.index()] = Some(micros_since_1970());
+        shown
+    }
+
     /// What the clocks that have been heard lately show, if the time is confirmed.
-    pub fn showing(&self) -> Option<quorate_cluster::Clocks> {
-        let (date, state, now) = (self.confirmed_time()?, self.state.lock(), now());
-        let recent = state.samples.iter().flatten().filter(|it| is_within(VALID_FOR_US, it.taken, now));
-        let shown = recent.clone().map(|it| (self.at_boot + now.0).saturating_add_signed(it.shown));
-        Some(quorate_cluster::Clocks {
+    pub fn showing(&self) -> Option<Clocks> {
+        let (date, others, own) = (self.confirmed_time()?, self.shown_by_others(), micros_since_1970());
+        let shown = || others.iter().flatten().copied();
+        Some(Clocks {
             date,
-            slowest: shown.fold(date.min(micros_since_1970()), u64::min),
-            are_all_heard: recent.count() + 1 == self.quorum.count(),
+            slowest: shown().fold(own, u64::min),
+            fastest: shown().fold(own, u64::max),
+            are_all_heard: shown().count() + 1 == self.quorum.count(),
+            is_alone: self.quorum == Quorum::ONE,
+            // It is read last, so that a pause of the process only makes the clocks seem slower.
             running: self.running_time(),
         })
     }
@@ -317,7 +337,8 @@ impl WallClock {
         let [system, shown] = [theirs.system, theirs.shown]
             .map(|time| state.correction.max(self.offset(time, received)).min(self.offset(time, asked)));
         let confirmed = theirs.confirmed.map(|time| self.offset(time, received));
-        state.samples[region.index()] = Some(Sample { taken: received, system, shown, confirmed });
+        state.samples[region.index()] =
+            Some(Sample { taken: received, system, shown, confirmed, told: theirs.shown });
         self.decide(&mut state, theirs.running, received);
     }
 
@@ -346,6 +367,8 @@ pub struct Clock {
     pub wall: WallClock,
     pub dates: Dates,
     pub informed: Informed,
+    /// How far this node has proved the time by which entities expire.
+    pub reckoning: Mutex<Reckoning>,
     node_name: String,
     pub stalls: Stalls,
 }
@@ -361,7 +384,7 @@ impl Clock {
     ) -> quorate_storage::Result<Arc<Clock>> {
         let wall = WallClock { directory: Some(directory), ..WallClock::new(quorum) };
         let (dates, informed) = (Dates::load(store.clone())?, Informed::new(quorum));
-        let clock = Arc::new(Clock { wall, dates, informed, node_name, stalls });
+        let clock = Arc::new(Clock { wall, dates, informed, reckoning: Mutex::default(), node_name, stalls });
         if let Some(times) = store.local_value(STORED_AS)? {
             clock.wall.resume(times, now());
         }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
 use prometheus::{IntCounterVec, register_int_counter_vec};
-use quorate_cluster::{Clocks, ClusterMap, Expiry, SYSTEM_GROUP};
+use quorate_cluster::{Clocks, ClusterMap, Expiry, Present, SYSTEM_GROUP};
 use quorate_entity::due::{List, Look, Policies};
 use quorate_entity::{Commit, Outcome, ReadSet};
 use quorate_protocol::version::Feature;
@@ -139,23 +139,24 @@ impl Membership {
     }
 
     async fn plan_round(&self, map: &ClusterMap, clocks: Clocks, may_tidy: bool) -> Result<Round, Error> {
-        let (me, regions, expiry) = (self.node.id, map.quorum().count(), map.expiry());
+        let (me, regions) = (self.node.id, map.quorum().count());
+        let Present { expiry, time, overdue } = self.present_of(&map.expiry(), clocks);
         // Nodes wait for different times, so that one does it.
         let patience = (me.region.index() as u64 * 10 + u64::from(me.number % 10)) * SECOND;
-        if expiry.clone().renew(clocks, patience) {
+        if overdue.is_some_and(|it| it >= patience) {
             let renew = |map: &mut ClusterMap| {
-                let mut expiry = map.expiry();
-                expiry.renew(clocks, 0);
-                map.set_expiry(&expiry);
+                if let Some(Present { expiry, overdue: Some(_), .. }) = self.present(&map.expiry()) {
+                    map.set_expiry(&expiry);
+                }
                 Ok(())
             };
             self.change_map(Instant::now() + TIMEOUT, renew).await?;
         }
         // A group's deletions are forgotten by the slowest clock, so that fast ones make no device begin again.
-        let tidying = may_tidy.then(|| (List::Deletions, map.offsets().stamp(clocks.slowest)));
+        let slowest = clocks.slowest.min(clocks.date);
+        let tidying = may_tidy.then(|| (List::Deletions, map.offsets().stamp(slowest)));
         // Without a policy, the entries that are left lead to nothing, and only have to go.
-        let expiring =
-            expiry.time(clocks).or(may_tidy.then_some(clocks.slowest)).map(|time| (List::Expiry, time));
+        let expiring = time.or(may_tidy.then_some(slowest)).map(|time| (List::Expiry, time));
         let lists = Vec::from_iter(expiring.into_iter().chain(tidying));
         let own = map
             .shards()
@@ -198,8 +199,10 @@ impl Membership {
         let view = tokio::time::timeout_at(deadline.into(), confirming).await.map_err(unavailable)?;
         let view = view.map_err(|why| unavailable(format!("group {group} cannot be read: {why:?}")))?;
         let (expiry, _) = self.mandate(mandate).await?;
-        let Some(now) = self.node.clock.wall.showing().and_then(|it| expiry.time(it)) else { return Ok(()) };
-        let (look, found_by) = (Look { group, now, rank: 0 }, expiry.clone());
+        let Some(Present { expiry: found_by, time: Some(now), .. }) = self.present(&expiry) else {
+            return Ok(());
+        };
+        let look = Look { group, now, rank: 0 };
         let view = view.reaching(quorate_storage::Reach::Sweep);
         for deletes in in_background(move || look.expired(&view, &found_by.policies)).await?.commits {
             let ((current, deadline), count) = (self.mandate(mandate).await?, deletes.len());

@@ -2,9 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use quorate_cluster::{Clocks, ClusterMap, Expiry};
-use quorate_entity::Scope;
-use quorate_entity::due::{Policies, Policy};
+pub use quorate_cluster::ExpiryChange;
+use quorate_cluster::{Clocks, ClusterMap, Expiry, Obstacle, Present};
+use quorate_entity::due::Policies;
 use quorate_protocol::version::Feature;
 use serde::{Deserialize, Serialize};
 
@@ -12,23 +12,10 @@ use super::Membership;
 use super::due::MANDATE_LASTS;
 use crate::Error;
 
-/// A new policy deletes nothing for this long, so that a mistake can be taken back.
-const GRACE: Duration = Duration::from_secs(3600);
-
-/// A change to one project's policies.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-#[allow(missing_docs, reason = "the fields are those of a policy")]
-pub enum ExpiryChange {
-    /// Gives a kind its policy. A new one takes effect in an hour, unless it is to do that `now`.
-    Set { project: String, kind: String, property: String, within: Duration, now: bool },
-    /// Takes a kind's policy away, if it has one.
-    Remove { project: String, kind: String },
-    /// Pauses all policies of a project.
-    Pause { project: String },
-    /// Ends that pause, and takes the operator's word that the clocks are right.
-    Resume { project: String },
-}
+/// A node that has just started gets this long to hear the last regions' clocks.
+const WAIT_FOR_CLOCKS: Duration = Duration::from_secs(4);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+const NOT_CONFIRMED: &str = "the time is not confirmed";
 
 /// The policies, and how expiry stands to the date.
 #[derive(Debug, Serialize, Deserialize)]
@@ -41,63 +28,44 @@ pub struct ExpiryStatus {
     pub time: Option<u64>,
 }
 
-impl ExpiryChange {
-    fn apply(&self, expiry: &mut Expiry, clocks: Clocks) -> Result<(), String> {
-        let (ExpiryChange::Set { project, .. }
-        | ExpiryChange::Remove { project, .. }
-        | ExpiryChange::Pause { project }
-        | ExpiryChange::Resume { project }) = self;
-        Scope::new(project, "").map_err(|why| why.to_string())?;
-        if matches!(
-            (self, expiry.anchor),
-            (ExpiryChange::Resume { .. }, _) | (ExpiryChange::Set { .. }, None)
-        ) {
-            expiry.trust(clocks);
-        }
-        let time = expiry.time(clocks).unwrap_or(clocks.slowest);
-        let own = expiry.policies.0.entry(project.clone()).or_default();
-        match self {
-            ExpiryChange::Set { kind, property, within, now, .. } => {
-                // The same policy again neither begins its wait anew, nor ends a pause.
-                let same = own.get(kind).filter(|it| it.property == *property);
-                let later = time + GRACE.as_micros() as u64;
-                let (from, earliest) = match same {
-                    _ if *now => (Some(same.and_then(|it| it.from).map_or(time, |from| from.min(time))), 0),
-                    Some(same) => (same.from, same.earliest),
-                    None => (Some(later), later),
-                };
-                let policy = Policy { property: property.clone(), within: *within, from, earliest };
-                policy.check(kind).map_err(|why| why.to_string())?;
-                own.insert(kind.clone(), policy);
-            }
-            ExpiryChange::Remove { kind, .. } => drop(own.remove(kind)),
-            ExpiryChange::Pause { .. } => own.values_mut().for_each(|it| it.from = None),
-            ExpiryChange::Resume { .. } => {
-                own.values_mut().for_each(|it| it.from = it.from.or(Some(time.max(it.earliest))))
-            }
-        }
-        expiry.policies.0.retain(|_, own| !own.is_empty());
-        Ok(())
-    }
-}
-
 impl Membership {
     /// The policies, by a current read.
     pub async fn expiry(&self, deadline: Instant) -> Result<ExpiryStatus, Error> {
-        let (expiry, clocks) = (self.current_map(deadline).await?.expiry(), self.clocks(deadline).await?);
-        Ok(ExpiryStatus { time: expiry.time(clocks), date: clocks.date, policies: expiry.policies })
+        let (stored, clocks) = (self.current_map(deadline).await?.expiry(), self.clocks(deadline).await?);
+        let Present { expiry, time, .. } = self.present_of(&stored, clocks);
+        Ok(ExpiryStatus { time, date: clocks.date, policies: expiry.policies })
+    }
+
+    /// The section as it stands while the clocks show this.
+    pub(super) fn present_of(&self, stored: &Expiry, clocks: Clocks) -> Present {
+        self.node.clock.reckoning.lock().present(stored, clocks)
+    }
+
+    /// The same with the clocks as they are now, if the time is confirmed.
+    pub(super) fn present(&self, stored: &Expiry) -> Option<Present> {
+        self.node.clock.wall.showing().map(|clocks| self.present_of(stored, clocks))
     }
 
     /// Changes the policies. Once this has returned, no further delete is proposed under a policy that it has ended.
     pub async fn change_expiry(&self, change: &ExpiryChange, deadline: Instant) -> Result<(), Error> {
-        let clocks = self.clocks(deadline).await?;
+        let may_take_anchor = match *change {
+            ExpiryChange::Set { heard_clocks_suffice, .. } => {
+                !heard_clocks_suffice && self.map().expiry().anchor.is_none()
+            }
+            ExpiryChange::Resume { heard_clocks_suffice, .. } => !heard_clocks_suffice,
+            _ => false,
+        };
+        let patience = Instant::now() + WAIT_FOR_CLOCKS;
+        while !self.clocks(deadline).await?.are_all_heard && may_take_anchor && Instant::now() < patience {
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
         let change_map = |map: &mut ClusterMap| {
             if !map.allows(Feature::Expiry) {
                 return Err("expiry needs version 14. Give `quorate cluster upgrade` first".into());
             }
-            let mut expiry = map.expiry();
-            change.apply(&mut expiry, clocks)?;
-            map.set_expiry(&expiry);
+            let clocks = self.node.clock.wall.showing().ok_or(NOT_CONFIRMED)?;
+            let changed = change.apply(self.present_of(&map.expiry(), clocks), clocks);
+            map.set_expiry(&changed.map_err(|obstacle| self.explain(obstacle, clocks.date))?);
             if matches!(change, ExpiryChange::Set { .. }) { map.check_catalog() } else { Ok(()) }
         };
         self.change_map(deadline, change_map).await?;
@@ -107,9 +75,37 @@ impl Membership {
         Ok(())
     }
 
+    fn explain(&self, obstacle: Obstacle, date: u64) -> String {
+        let advice = match obstacle {
+            Obstacle::Invalid(why) => return why,
+            Obstacle::OddClock => "Put the wrong clocks right first",
+            Obstacle::DarkRegion => {
+                "Wait for all regions, or check the date of those in reach, and add --heard-clocks-suffice"
+            }
+        };
+        let shown = self.node.clock.wall.shown_by_regions(self.node.id.region);
+        let describe = |(name, shown): (&String, &Option<u64>)| match shown
+            .map(|it| (it as i64 - date as i64) / 1_000_000)
+        {
+            None => Some(format!("{name} is out of reach")),
+            Some(-5..=5) => None,
+            Some(lead @ 0..) => Some(format!("the clock of {name} is {lead} s ahead of the cluster's date")),
+            Some(lead) => Some(format!("the clock of {name} is {} s behind the cluster's date", -lead)),
+        };
+        let odd =
+            Vec::from_iter(self.node.config.cluster.regions.iter().zip(shown.iter()).filter_map(describe));
+        format!(
+            "expiry takes its time only from clocks of all regions that agree, but {}. {advice}",
+            odd.join(", and ")
+        )
+    }
+
     async fn clocks(&self, deadline: Instant) -> Result<Clocks, Error> {
         self.node.clock.confirmed_stamp(deadline).await?;
-        let why = || Error::Unavailable { why: "the time is not confirmed".into(), sent: false };
-        self.node.clock.wall.showing().ok_or_else(why)
+        self.node
+            .clock
+            .wall
+            .showing()
+            .ok_or_else(|| Error::Unavailable { why: NOT_CONFIRMED.into(), sent: false })
     }
 }

@@ -21,7 +21,7 @@ const PATH: &str = "/admin/expiry";
 const SAMPLE_ENTITIES: u64 = 1000;
 const SAMPLE_PAGES: usize = 32;
 const SAMPLE_OF_A_LARGE_GROUP: i32 = 100;
-/// Fewer entities than this are too few to tell a mistake by.
+/// Fewer entities than this are too few to tell a mistake by, unless they are all that the kind has.
 const TELLING_SAMPLE: u64 = 20;
 /// A time of creation can lie so many microseconds ahead: the kind is written during the sample, and clients' clocks differ.
 const NEAR_FUTURE: u64 = 600_000_000;
@@ -52,15 +52,19 @@ enum Action {
         /// The kind and its property, such as Message.expires. Only a timestamp there counts
         #[arg(value_name = "KIND.PROPERTY")]
         name: String,
+        /// The property, if the first argument is only the kind. That is for names with dots
+        property: Option<String>,
         /// How soon after its time an entity is deleted. A longer time takes fewer commits
         #[arg(long, default_value = "24h", value_parser = humantime::parse_duration)]
         within: Duration,
         /// Take effect at once
         #[arg(long)]
         now: bool,
-        /// Set it even if a sample shows only times that have passed, or the kind has a policy with another property
+        /// Set it even if a sample shows only times that have passed, or cannot tell, or the kind has a policy with another property
         #[arg(long)]
         force: bool,
+        #[command(flatten)]
+        clocks: Vouching,
     },
     /// List the policies
     List,
@@ -72,8 +76,15 @@ enum Action {
     },
     /// Stop deleting the project's entities, and keep its policies
     Pause,
-    /// Go on after a pause or a restore. It also brings expiry's time up to the date, so check the clocks first
-    Resume,
+    /// Go on after a pause or a restore. It also brings expiry's time up to the date, if all regions' clocks agree
+    Resume(Vouching),
+}
+
+#[derive(clap::Args, Clone, Copy)]
+struct Vouching {
+    /// Take the time from the regions in reach, although another is dark. Check their date first: if it is ahead, entities go early
+    #[arg(long)]
+    heard_clocks_suffice: bool,
 }
 
 #[derive(Serialize)]
@@ -99,6 +110,10 @@ struct Sample {
     /// Some time lies beyond the [`NEAR_FUTURE`].
     looks_ahead: bool,
     roots: u64,
+    /// So many have the time only in an embedded entity.
+    embedded: u64,
+    /// The scan has reached the last group.
+    is_complete: bool,
 }
 
 pub fn run(args: &Args) -> Result<()> {
@@ -111,28 +126,56 @@ pub fn run(args: &Args) -> Result<()> {
         || format!("the project {project} has no such policy. Nothing was changed. See `quorate ttl list`");
     let change = match args.action {
         Action::List => return show(args, status),
-        Action::Set { ref name, within, now, force } => {
-            let (kind, property) =
-                name.rsplit_once('.').context("name a kind and its property, such as Message.expires")?;
+        Action::Set {
+            ref name,
+            ref property,
+            within,
+            now,
+            force,
+            clocks: Vouching { heard_clocks_suffice },
+        } => {
+            let is_ambiguous = property.is_none() && name.matches('.').count() > 1;
+            let (kind, property) = match property {
+                Some(property) => (&name[..], &property[..]),
+                None => {
+                    name.rsplit_once('.').context("name a kind and its property, such as Message.expires")?
+                }
+            };
             Policy { property: property.into(), within, from: None, earliest: 0 }.check(kind)?;
             match own.get(kind).map(|it| &it.property) {
                 Some(same) if same == property => {}
                 Some(other) if !force => anyhow::bail!(
                     "{kind} expires by its property {other}, and a kind has one policy. Nothing was changed. Add --force to replace it"
                 ),
-                _ => Sample::take(&client, &project, kind, property, status.date)?
-                    .judge(kind, property, force)?,
+                _ => {
+                    let sample = Sample::take(&client, &project, kind, property, status.date)?;
+                    ensure!(
+                        !is_ambiguous || sample.entities > 0,
+                        "{name} has several dots, and a sample has no entity of the kind {kind}. Nothing was changed. Give the kind \
+                         and the property as two arguments"
+                    );
+                    sample.judge(kind, property, force)?;
+                }
             }
-            ExpiryChange::Set { project, kind: kind.into(), property: property.into(), within, now }
+            ExpiryChange::Set {
+                project,
+                kind: kind.into(),
+                property: property.into(),
+                within,
+                now,
+                heard_clocks_suffice,
+            }
         }
         Action::Remove { ref name } => {
             let by_name = own.iter().find(|(kind, it)| *name == format!("{kind}.{}", it.property));
             let kind = own.get_key_value(name).or(by_name).with_context(none)?.0.clone();
             ExpiryChange::Remove { project, kind }
         }
-        Action::Pause | Action::Resume if own.is_empty() => anyhow::bail!(none()),
+        Action::Pause | Action::Resume(_) if own.is_empty() => anyhow::bail!(none()),
         Action::Pause => ExpiryChange::Pause { project },
-        Action::Resume => ExpiryChange::Resume { project },
+        Action::Resume(Vouching { heard_clocks_suffice }) => {
+            ExpiryChange::Resume { project, heard_clocks_suffice }
+        }
     };
     show(args, client.post(PATH, &change)?)
 }
@@ -143,6 +186,15 @@ fn has_passed(entity: &pb::Entity, property: &str, date: u64) -> Option<bool> {
         return None;
     };
     Some(time.seconds <= (date / 1_000_000) as i64)
+}
+
+/// Whether the dots in this name lead through embedded entities to a property.
+fn is_embedded(entity: &pb::Entity, name: &str) -> bool {
+    name.match_indices('.').any(|(at, _)| {
+        let (outer, rest) = (entity.properties.get(&name[..at]), &name[at + 1..]);
+        matches!(outer.and_then(|it| it.value_type.as_ref()),
+            Some(ValueType::EntityValue(inner)) if inner.properties.contains_key(rest) || is_embedded(inner, rest))
+    })
 }
 
 /// Fails if a policy would delete some of these entities as soon as they had been written.
@@ -200,7 +252,8 @@ impl Sample {
                 }
             }
             request.start = page.next;
-            if request.start.is_empty() || sample.entities >= SAMPLE_ENTITIES {
+            sample.is_complete = request.start.is_empty();
+            if sample.is_complete || sample.entities >= SAMPLE_ENTITIES {
                 break;
             }
         }
@@ -210,6 +263,8 @@ impl Sample {
     fn add(&mut self, entity: &pb::Entity, property: &str, date: u64) {
         self.entities += 1;
         self.roots += u64::from(entity.key.as_ref().is_some_and(|key| key.path.len() == 1));
+        self.embedded +=
+            u64::from(!entity.properties.contains_key(property) && is_embedded(entity, property));
         self.looks_ahead |= has_passed(entity, property, date + NEAR_FUTURE) == Some(false);
         if let Some(has_passed) = has_passed(entity, property, date) {
             *if has_passed { &mut self.past } else { &mut self.future } += 1;
@@ -217,12 +272,24 @@ impl Sample {
     }
 
     fn judge(&self, kind: &str, property: &str, force: bool) -> Result<()> {
-        let Sample { entities, past, future, looks_ahead, roots } = *self;
+        let Sample { entities, past, future, looks_ahead, roots, embedded, is_complete } = *self;
         let found = format!(
             "Of {entities} entities of {kind} in a sample, {past} have expired by {property}, and {future} will later."
         );
         ensure!(
-            force || looks_ahead || past < TELLING_SAMPLE || 2 * past < entities,
+            force || embedded == 0,
+            "{found} But {embedded} have {property} in an embedded entity, where a policy does not look, so they would never expire. \
+             Nothing was changed. Store the time in a property of its own, or add --force"
+        );
+        ensure!(
+            force || looks_ahead || is_complete || entities >= TELLING_SAMPLE,
+            "{found} The sample covers only a part of the groups, and is too small to tell whether the policy would empty the kind. \
+             Nothing was changed. If {property} is the time of expiry, add --force"
+        );
+        // One stray entity among others is no pattern.
+        let is_mostly_past = 2 * past >= entities && past >= entities.clamp(1, 2);
+        ensure!(
+            force || looks_ahead || !is_mostly_past,
             "{found} That looks like the time of a creation or a change, and the policy would empty the kind. Nothing was changed. If you \
              mean it, add --force"
         );
@@ -251,7 +318,7 @@ fn show(args: &Args, ExpiryStatus { policies, date, time }: ExpiryStatus) -> Res
     }
     if behind_s > USUAL_LAG.as_secs() {
         remark!(
-            "Expiry is {} behind the date, after an outage or a leap of the clocks. If the date is right, `quorate ttl resume` ends that.",
+            "Expiry is {} behind the date, because of an outage, a dark region or wrong clocks. If all regions show the right date, `quorate ttl resume` ends that.",
             format_duration(Duration::from_secs(behind_s))
         );
     }
@@ -261,7 +328,32 @@ fn show(args: &Args, ExpiryStatus { policies, date, time }: ExpiryStatus) -> Res
     let line = |Listed { project, kind, property, within_s, state, starts_in_s, .. }: &Listed| {
         let [within, wait] = [within_s, starts_in_s].map(|&it| format_duration(Duration::from_secs(it)));
         let state = if *starts_in_s > 0 { format!("takes effect in {wait}") } else { (*state).into() };
-        format!("{project}\t{kind}.{property}\twithin {within}\t{state}")
+        let separator = if property.contains('.') { ' ' } else { '.' };
+        format!("{project}\t{kind}{separator}{property}\twithin {within}\t{state}")
     };
     print_table(listed.iter().map(line).chain(listed.is_empty().then(|| "no policy is set".into())))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sample_that_cannot_judge_asks_for_force() {
+        let verdict = |entities, past, is_complete, force| {
+            let sample = Sample { entities, past, is_complete, ..Sample::default() };
+            sample.judge("Invoice", "created", force).map_err(|why| why.to_string())
+        };
+        for (entities, past) in [(0, 0), (19, 0)] {
+            assert!(verdict(entities, past, false, false).unwrap_err().contains("too small to tell"));
+            assert_eq!(
+                [verdict(entities, past, true, false), verdict(entities, past, false, true)],
+                [Ok(()), Ok(())]
+            );
+        }
+        for (entities, past) in [(1, 1), (4, 2), (19, 19), (30, 15)] {
+            assert!(verdict(entities, past, true, false).unwrap_err().contains("would empty the kind"));
+        }
+        assert_eq!(verdict(30, 14, false, false), Ok(()));
+    }
 }

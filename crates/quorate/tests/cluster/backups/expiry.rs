@@ -94,13 +94,39 @@ async fn a_policy_deletes_only_what_is_due_in_its_project_and_a_mistake_deletes_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_name_with_dots_gets_the_policy_that_is_meant_or_is_refused() {
+    let desk = Desk::new();
+    let _server = desk.serve("");
+    let time = json!({ "timestampValue": "2020-01-01T00:00:00Z" });
+    let lines = [
+        ("Mail", "flat", json!({ "delivery.expires": time })),
+        ("Post", "embedded", json!({ "delivery": { "entityValue": { "properties": { "expires": time } } } })),
+        ("com.acme.Note", "dotted", json!({ "expires": time })),
+    ]
+    .map(|(kind, name, properties)| {
+        json!({ "key": { "path": [{ "kind": kind, "name": name }] }, "properties": properties }).to_string()
+    });
+    std::fs::write(desk.path().join("entities"), lines.join("\n")).unwrap();
+    desk.run("quorate import entities");
+    desk.refuses("quorate ttl set Mail.delivery.expires --force", "as two arguments");
+    desk.refuses("quorate ttl set Post delivery.expires", "in an embedded entity");
+    for name in ["Mail delivery.expires", "com.acme.Note.expires"] {
+        assert!(desk.run(&format!("quorate ttl set {name} --within 10s --now --force")).contains(name));
+    }
+    eventually("they have expired", async || {
+        desk.has("demo", ["flat", "dotted", "embedded"]) == Some([0, 0, 1])
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn what_is_restored_does_not_expire_until_an_operator_says_so() {
     let desk = Desk::new();
     let (server, url) = (desk.serve(""), desk.url());
     desk.deliver("--project mail", 3, "due", -DAY);
     desk.run(&format!("quorate backup start --to {url} && quorate backup wait"));
     let before = now();
-    desk.run(&format!("{SET} --now"));
+    desk.run(&format!("{SET} --now --force"));
     eventually("they have expired", async || desk.has("mail", ["due"]) == Some([0])).await;
     let restore =
         format!("quorate restore --project mail --from {url} --time {before} --group User/1 --apply");
@@ -114,7 +140,7 @@ async fn what_is_restored_does_not_expire_until_an_operator_says_so() {
     let _server = desk.serve(&format!("--restore-from {url} --time {before}"));
     assert!(desk.run("quorate ttl list").contains("paused"));
     desk.deliver("--project shop", 3, "due", -DAY);
-    desk.run("quorate ttl set --project shop Message.expires --within 10s --now");
+    desk.run("quorate ttl set --project shop Message.expires --within 10s --now --force");
     eventually("the other project's have expired", async || desk.has("shop", ["due"]) == Some([0])).await;
     assert_eq!(desk.has("mail", ["due"]), Some([3]));
     desk.run("quorate ttl resume --project mail");
@@ -144,7 +170,7 @@ async fn a_cluster_of_copies_expires_nothing_until_an_operator_says_so() {
     let is_paused = async || desk.try_run("quorate ttl list").is_ok_and(|it| it.contains("paused"));
     eventually("the policy is paused", is_paused).await;
     desk.deliver("--project shop", 3, "due", -DAY);
-    desk.run("quorate ttl set --project shop Message.expires --within 10s --now");
+    desk.run("quorate ttl set --project shop Message.expires --within 10s --now --force");
     eventually("the other project's have expired", async || desk.has("shop", ["due"]) == Some([0])).await;
     assert_eq!(desk.has("mail", ["due"]), Some([3]));
     desk.run("quorate ttl resume --project mail");
