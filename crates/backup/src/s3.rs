@@ -197,11 +197,14 @@ mod tests {
     #[test]
     fn the_file_outranks_the_environment_however_each_names_a_setting() {
         use AmazonS3ConfigKey::{AccessKeyId, Region, S3Endpoint, SecretAccessKey};
-        let environment = variables("AWS_ACCESS_KEY_ID=old AWS_SECRET_ACCESS_KEY=old AWS_REGION=old AWS_ENDPOINT_URL_S3=old");
+        let environment = variables(
+            "AWS_ACCESS_KEY_ID=old AWS_SECRET_ACCESS_KEY=old AWS_REGION=old AWS_ENDPOINT_URL_S3=old",
+        );
         let are_old = |file| {
             let builder = configure(&[environment.clone(), variables(file)]);
             assert!(has_credentials(&builder));
-            [AccessKeyId, SecretAccessKey, Region, S3Endpoint].map(|it| builder.get_config_value(&it) == Some("old".into()))
+            [AccessKeyId, SecretAccessKey, Region, S3Endpoint]
+                .map(|it| builder.get_config_value(&it) == Some("old".into()))
         };
         assert_eq!(are_old("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI=/new"), [false, false, true, true]);
         assert_eq!(are_old("AWS_DEFAULT_REGION=new AWS_ENDPOINT_URL=new"), [true, true, false, false]);

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use quorate_bench::Benchmark;
 
 use crate::output::{print, remark, say};

@@ -474,7 +474,8 @@ fn an_interrupted_restore_never_passes_for_one_to_another_time() {
 fn a_root_that_comes_back_beside_newer_entities_gives_no_number_twice() {
     let desk = Desk::new();
     let (_server, url) = (desk.serve(""), desk.url());
-    let deliver = |name| desk.run(&format!(r#"quorate put User/ada/Message/{name} 'uid={{"__next__":"last"}}'"#));
+    let deliver =
+        |name| desk.run(&format!(r#"quorate put User/ada/Message/{name} 'uid={{"__next__":"last"}}'"#));
     deliver("first");
     desk.run(&format!("quorate backup start --to {url} && quorate backup wait"));
     let time = now();
@@ -483,7 +484,11 @@ fn a_root_that_comes_back_beside_newer_entities_gives_no_number_twice() {
     desk.run(&format!("quorate restore --from {url} --time {time} --group User/ada --apply --keep-newer"));
     deliver("third");
     let all = desk.run("quorate export --kind Message");
-    assert_eq!([1, 2, 3].map(|uid| all.matches(&format!(r#""integerValue":"{uid}""#)).count()), [1; 3], "{all}");
+    assert_eq!(
+        [1, 2, 3].map(|uid| all.matches(&format!(r#""integerValue":"{uid}""#)).count()),
+        [1; 3],
+        "{all}"
+    );
 }
 
 /// Bug 2668.

@@ -71,7 +71,8 @@ fn verify_outlasts_a_throttled_store_but_not_a_denial() {
 #[test]
 fn a_restore_of_the_latest_state_goes_on_although_the_backup_has_grown() {
     let ((desk, store, all), host) = (stopped_backup(), crate::machines::new_host());
-    let init = |out| desk.run(&format!("quorate cluster init --shards 4 a={host} --out {out} --restore-from {URL}"));
+    let init =
+        |out| desk.run(&format!("quorate cluster init --shards 4 a={host} --out {out} --restore-from {URL}"));
     init("new");
     let _original = desk.serve("");
     desk.run(&format!("quorate put User/later && quorate backup start --to {URL} && quorate backup wait && quorate backup stop"));
@@ -95,7 +96,9 @@ fn a_restore_of_the_latest_state_goes_on_although_the_backup_has_grown() {
 fn a_second_restore_with_the_same_files_outlasts_a_restart_of_its_founders() {
     let (desk, store, all) = stopped_backup();
     let [a, b, c] = [(); 3].map(|()| crate::machines::new_host());
-    desk.run(&format!("quorate cluster init --shards 4 a={a} b={b} c={c} --no-tls --out new --restore-from {URL}"));
+    desk.run(&format!(
+        "quorate cluster init --shards 4 a={a} b={b} c={c} --no-tls --out new --restore-from {URL}"
+    ));
     desk.run(r#"sed -i '1i counter_dir = "."' new/?-1.toml"#);
     let start = || ["a", "b", "c"].map(|it| desk.spawn(&format!("quorate node --config new/{it}-1.toml")));
     let create = || desk.spawn("quorate cluster create --config new/a-1.toml");
