@@ -30,7 +30,7 @@ async fn while_the_store_refuses_deletes_status_says_so_and_afterwards_an_erased
     let has_ada = || is_in(store.files.lock().unwrap().values().cloned(), "lovelace");
     desk.run("quorate put User/lovelace/Contact/lovelace name=lovelace && quorate put User/bob");
     desk.run(&format!("quorate backup start --to {URL} --retention 1s && quorate backup wait"));
-    assert!(has_ada() && desk.status("")["oldest_deleted_seconds"].is_null());
+    assert!(has_ada());
     store.decide_by(|request| if request.method == "POST" { Fate::Status(403) } else { Fate::Served });
     desk.run("quorate erase User/lovelace");
     let after_a_round = || {

@@ -92,8 +92,8 @@ fn a_restore_of_the_latest_state_goes_on_although_the_backup_has_grown() {
 }
 
 /// Bug 9258.
-#[test]
-fn a_second_restore_with_the_same_files_outlasts_a_restart_of_its_founders() {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_second_restore_with_the_same_files_outlasts_a_restart_of_its_founders() {
     let (desk, store, all) = stopped_backup();
     let [a, b, c] = [(); 3].map(|()| crate::machines::new_host());
     desk.run(&format!(
@@ -108,10 +108,13 @@ fn a_second_restore_with_the_same_files_outlasts_a_restart_of_its_founders() {
     drop(first);
 
     desk.run("rm -r new/data");
-    store.decide_by(|it| if it.target.contains("shards/00009/0") { Fate::Status(403) } else { Fate::Served });
-    let (mut nodes, creating) = (start(), create());
-    nodes.iter_mut().for_each(|node| assert!(!node.0.wait().unwrap().success()));
-    drop((nodes, creating));
+    store.decide_by(|it| if it.target.contains("shards/00009") { Fate::Status(503) } else { Fate::Served });
+    let second = (start(), create());
+    for address in [a, b, c].map(|host| format!("{host}:8081")) {
+        let said = async || quorate_lab::get(&address, "/readyz").await.err().map(|it| format!("{it:#}"));
+        eventually("it is restoring", async || said().await.is_some_and(|it| it.contains("% so far"))).await;
+    }
+    drop(second);
     store.decide_by(|_| Fate::Served);
     let _nodes = start();
     assert_eq!(desk.run(&format!("{healthy} && quorate export")), all);
