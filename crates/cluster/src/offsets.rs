@@ -24,7 +24,7 @@ impl ClusterMap {
 
     /// Gives that notice at this running time, or with `None` takes it back.
     pub fn set_notice_of_rise(&mut self, running: Option<u64>) {
-        match running.filter(|_| self.allows(Feature::VersionOffsets)) {
+        match running.filter(|_| self.allows(Feature::NoticeOfRise)) {
             Some(it) => {
                 self.sections.insert(NOTICE.into(), postcard::to_stdvec(&it).expect("it is a number"))
             }

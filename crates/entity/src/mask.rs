@@ -23,7 +23,7 @@ use crate::{Corrupt, Invalid, pb};
 type Properties = BTreeMap<String, pb::Value>;
 
 /// The path to a property, perhaps inside embedded entities. It never leads into an array.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PropertyPath {
     /// The name of one of the entity's own properties.
     first: CompactString,
@@ -79,6 +79,11 @@ impl PropertyPath {
     /// Whether `other` is this path, or leads into the value at this path.
     fn covers(&self, other: &PropertyPath) -> bool {
         self.first == other.first && other.rest.starts_with(&self.rest)
+    }
+
+    /// The value at this path, if there is one.
+    pub fn get<'a, 'e>(&'a self, entity: &'e mut Editor<'a>) -> Result<Option<&'e pb::Value>, Corrupt> {
+        Ok(self.rest.iter().fold(entity.property(self.first.as_bytes())?.as_ref(), child))
     }
 
     /// The value at this path, made null if it is missing. A value on the way that is no entity is replaced.

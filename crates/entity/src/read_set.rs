@@ -245,6 +245,17 @@ impl ReadSet {
         })
     }
 
+    /// Whether the transaction whose read set is `encoded` has looked up the entity of this row, or a query of its may have found it.
+    pub(crate) fn includes(encoded: &[u8], row: &[u8]) -> bool {
+        let has_found = |query: &Bytes| match postcard::from_bytes::<(Query, Results)>(query) {
+            Ok((_, Results::Listed(hashes))) => hashes.binary_search(&layout::row_hash(row)).is_ok(),
+            Ok((_, Results::TooMany)) => true,
+            Err(_) => false,
+        };
+        postcard::from_bytes::<ReadSet>(encoded)
+            .is_ok_and(|it| it.entities.keys().any(|it| it[..] == *row) || it.queries.iter().any(has_found))
+    }
+
     /// Refuses the transaction whose read set is `encoded`, unless all that it read is as it was. It makes these `changes`.
     pub(crate) fn check<R: Rows>(
         encoded: &[u8],

@@ -116,7 +116,7 @@ pub struct ScanGroupsResponse {
     /// The answer to `feed`.
     #[prost(message, optional, tag = "10")]
     pub feed: Option<FeedPage>,
-    /// From version 14, `covered_by` as a `read_time` that is no date, and so keeps its meaning when wrong clocks are put right.
+    /// From version 15, `covered_by` as a `read_time` that is no date, and so keeps its meaning when wrong clocks are put right.
     #[prost(uint64, tag = "11")]
     pub exactly_covered_by: u64,
 }

@@ -11,12 +11,14 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use quorate_protocol::version::Feature;
 use quorate_storage::Store;
 use serde::{Deserialize, Serialize};
 
 use crate::disk;
 
 const STORED_AS: &str = "dates";
+const WITNESSED_AS: &str = "witnessed leaps";
 /// Confirmed clocks differ by no more than this, and a version that is only so far ahead is closed like any other.
 const MAX_SKEW: u64 = 120_000_000;
 /// A stamp that is this far above the stored one is stored before it is used.
@@ -64,7 +66,8 @@ struct Stamps {
     last: Used,
     /// The clock's longest leaps: from where each began, and to which time it led.
     leaps: Vec<(Used, u64)>,
-    /// From where the leaps began that the node has witnessed, and that have not been undone.
+    /// From where the leaps began that the node has witnessed, and that have not been undone. They are stored apart.
+    #[serde(skip)]
     witnessed: Vec<Used>,
     /// When the machine was booted, by the last date that this process has noted, or else by the first that it has seen.
     #[serde(skip)]
@@ -112,7 +115,8 @@ pub struct Dates {
 
 impl Dates {
     pub fn load(store: Arc<Store>) -> quorate_storage::Result<Dates> {
-        let stamps: Stamps = store.local_value(STORED_AS)?.unwrap_or_default();
+        let mut stamps: Stamps = store.local_value(STORED_AS)?.unwrap_or_default();
+        stamps.witnessed = store.local_value(WITNESSED_AS)?.unwrap_or_default();
         let (saved, (saving, ahead_since)) = (stamps.highest.into(), Default::default());
         Ok(Dates { store, saved, stamps: Mutex::new(stamps), saving, ahead_since })
     }
@@ -140,8 +144,17 @@ impl Dates {
             let (store, mut stamps) = (self.store.clone(), self.stamps.lock().clone());
             stamps.note(date);
             let bytes = postcard::to_stdvec(&stamps).expect("a vector grows");
+            let witnessed = postcard::to_stdvec(&stamps.witnessed).expect("a vector grows");
             *self.stamps.lock() = stamps;
-            let stored = disk::on_storing_thread(move || store.set_local(STORED_AS, &bytes)).await;
+            let stored = disk::on_storing_thread(move || {
+                if Feature::WitnessedLeaps.is_allowed_at(store.version())
+                    && store.local(WITNESSED_AS)?.is_none_or(|it| it != witnessed)
+                {
+                    store.set_local(WITNESSED_AS, &witnessed)?;
+                }
+                store.set_local(STORED_AS, &bytes)
+            })
+            .await;
             quorate_turn::chores::note("saving the date", stored);
             self.saved.fetch_max(stamp, SeqCst);
         };

@@ -376,7 +376,7 @@ pub enum GroupMessage {
     PrepareNoting { ballot: Ballot, released: Slot, slot: Slot },
     /// The same as `Promise`, from a replica that has something to say about closed times.
     PromiseNoting { ballot: Ballot, released: Slot, head: Head, votes: Vec<PromisedVote>, notes: Box<Notes> },
-    /// The same as `AskTurn`, for a client that is a round trip of `detour_ms` from the sender. It is sent from version 14.
+    /// The same as `AskTurn`, for a client that is a round trip of `detour_ms` from the sender. It is sent from version 15.
     AskDistantTurn { txn: TxnId, entity: u32, leader: Ballot, waited_ms: u32, detour_ms: u32 },
 }
 

@@ -64,7 +64,7 @@ pub struct Turn {
     pub is_chained: bool,
     /// How long its client will wait for the read.
     pub time_left: std::time::Duration,
-    /// That client's region, if it is not this node's.
+    /// That client's region, if it is not this node's and the cluster's version lets nodes say so.
     pub visitor: Option<crate::RegionId>,
 }
 

@@ -7,7 +7,8 @@
 //! | 11 | The formats of the first release |
 //! | 12 | The cluster version itself, format 3 of the map, and format 5 of transactions |
 //! | 13 | Versions in the checks of queries, scans of outboxes, and the heads of restored groups that are empty |
-//! | 14 | Each [`Feature`] |
+//! | 14 | Each [`Feature`] up to [`Feature::GlobalIndexes`] |
+//! | 15 | The later ones |
 
 use std::ops::RangeInclusive;
 use std::sync::LazyLock;
@@ -19,10 +20,11 @@ pub const FIRST: u32 = 11;
 /// The oldest version at which this release can run. It raises an older store to this when it opens it.
 pub const OLDEST: u32 = 13;
 /// The version of this release.
-const NEWEST: u32 = 14;
+const NEWEST: u32 = 15;
 
-/// Something that nodes store, send or do only once their cluster has been upgraded, because the last release does not know it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Something that nodes store, send or do only once their cluster has been upgraded, because an earlier release does not know it.
+/// They stand in the order of their versions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Feature {
     /// Transactions of format 6, and the rows that only they write.
     TransactionFormat6,
@@ -56,12 +58,26 @@ pub enum Feature {
     Expiry,
     /// Groups and stores have the declared indexes for queries without an ancestor.
     GlobalIndexes,
+    /// A request for a turn names the round trip to its client.
+    DistantTurns,
+    /// The map gives notice before the offset rises.
+    NoticeOfRise,
+    /// A node stores the leaps of its clock that it has witnessed.
+    WitnessedLeaps,
+    /// An export reads at a version, and not at a date.
+    ExactExports,
+    /// The digest of a group that has been given up says so.
+    MarkedGiveUps,
+    /// A store notes the groups that may have left keys in an index over all groups.
+    NotesOfStrays,
+    /// Transactions of format 7.
+    TransactionFormat7,
 }
 
 impl Feature {
     /// Whether a cluster at this version may use it.
     pub fn is_allowed_at(self, cluster_version: u32) -> bool {
-        cluster_version >= 14
+        cluster_version >= if self <= Feature::GlobalIndexes { 14 } else { 15 }
     }
 }
 

@@ -5,9 +5,11 @@
 //! groups that their rows lack. See journal/bugs/bug-6770-an-index-keeps-the-keys-of-a-damaged-copy.md.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use quorate_entity::{GlobalKey, has_global_row};
+use quorate_protocol::version::Feature;
 use quorate_protocol::{GroupId, Shard};
 
 use crate::damage::mark;
@@ -30,9 +32,11 @@ fn note_of(group: GroupId) -> Vec<u8> {
 
 impl Memory {
     /// Notes that a group may have listed keys without rows. Returns by how many bytes the changes have grown.
-    pub(crate) fn note_strays(&mut self, group: GroupId) -> u64 {
+    /// Below version 15 the note is only in memory.
+    pub(crate) fn note_strays(&mut self, parts: &Parts, group: GroupId) -> u64 {
         self.global.newly_noted.insert(group);
-        self.list(self.shard_of(group), note_of(group), true)
+        let is_stored = Feature::NotesOfStrays.is_allowed_at(parts.version.load(SeqCst));
+        if is_stored { self.list(self.shard_of(group), note_of(group), true) } else { 0 }
     }
 }
 
@@ -74,11 +78,12 @@ impl Strays {
 impl Search {
     fn begin(parts: &Parts, shard: Shard) -> Result<Option<Search>> {
         let mut memory = parts.memory(shard.partition(parts.format.partitions));
-        memory.global.newly_noted.retain(|group| group.shard(parts.format.shards) != shard);
+        let is_of_shard = |group: &GroupId| group.shard(parts.format.shards) == shard;
+        let mut groups = BTreeSet::from_iter(memory.global.newly_noted.extract_if(.., is_of_shard));
         drop(memory);
-        let notes = listed::first_keys(parts, shard, vec![NOTE]..vec![NOTE + 1], usize::MAX)?;
-        let groups = notes.iter().map(|note| Ok(GroupId(layout::field(note, 1)?)));
-        let groups = groups.collect::<Result<BTreeSet<_>>>()?;
+        for note in listed::first_keys(parts, shard, vec![NOTE]..vec![NOTE + 1], usize::MAX)? {
+            groups.insert(GroupId(layout::field(&note, 1)?));
+        }
         Ok((!groups.is_empty()).then(|| Search { shard, groups, from: GlobalKey::all().start }))
     }
 
@@ -121,7 +126,7 @@ fn delete_if_stray(parts: &Parts, group: GroupId, key: &[u8]) -> Result<()> {
     let bytes = match attempt() {
         // The end of its mark will note it again.
         Err(Error::GroupDamaged(_)) if mark::is_marked(parts, group) => 0,
-        Err(Error::GroupDamaged(_)) => parts.memory_of(group).note_strays(group),
+        Err(Error::GroupDamaged(_)) => parts.memory_of(group).note_strays(parts, group),
         bytes => bytes?,
     };
     parts.usage.add(Class::Heavy, bytes as i64, Duration::ZERO);

@@ -59,10 +59,10 @@ impl Worker {
         let is_provisional = consistency == Consistency::Provisional(txn) && request.read.is_lookup();
         let time_left = deadline.saturating_duration_since(Instant::now());
         // Only format 6 can check a read that has no version. A client from abroad would hold up the chain.
-        let is_chained = is_provisional
-            && request.visitor.is_none()
-            && self.shared.directory.map().allows(Feature::TransactionFormat6);
-        let turn = Turn { txn, entity, is_provisional, is_chained, time_left, visitor: request.visitor };
+        let allows = |feature| self.shared.directory.map().allows(feature);
+        let is_chained = is_provisional && request.visitor.is_none() && allows(Feature::TransactionFormat6);
+        let visitor = request.visitor.filter(|_| allows(Feature::DistantTurns));
+        let turn = Turn { txn, entity, is_provisional, is_chained, time_left, visitor };
         Some(Place { driver, group, turn })
     }
 

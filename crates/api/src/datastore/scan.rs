@@ -50,7 +50,7 @@ impl Call<'_> {
         let covering = page.version.max(self.node.surely_passed().unwrap_or(0));
         let offsets = self.router.offsets().clone();
         let is_covered = self.router.is_near(covering) && covering > 0;
-        let is_exact = is_covered && self.node.map().allows(Feature::VersionOffsets);
+        let is_exact = is_covered && self.node.map().allows(Feature::ExactExports);
         let mut end = ScanGroupsResponse {
             covered_by: if is_covered { offsets.time_of(covering) } else { 0 },
             exactly_covered_by: if is_exact { Offsets::EXACT + covering } else { 0 },

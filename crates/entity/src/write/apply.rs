@@ -240,8 +240,10 @@ impl<R: Rows> Group<'_, R> {
             &mut self.window,
             &mut self.budget,
         )?;
-        let mut draft =
-            Draft::new(&self.head, proposal.now, format).above(self.floor).with_offset(proposal.offset);
+        let mut draft = Draft::new(&self.head, proposal.now, format)
+            .above(self.floor)
+            .with_offset(proposal.offset)
+            .after_reading(proposal.read_set);
         let mut committed = Committed::new(draft.version, proposal.fingerprint);
         for change in &proposal.changes {
             committed.push(&draft.add(&self.rows, &self.head, change, &mut self.budget)?);

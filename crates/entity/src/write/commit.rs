@@ -23,14 +23,18 @@ pub enum Format {
     /// As [`Format::Five`], but from the first such transaction on, its group's head notes its last shared commit.
     /// The [offset](Offsets) of its stamp comes before the body. It needs version 14.
     Six = 6,
+    /// As [`Format::Six`], but a write of the root that carries back a counter undoes no [numbers](super::numbers). It needs version 15.
+    Seven = 7,
 }
 
 impl Format {
     /// The format of clients' writes, once the cluster's version allows it.
-    pub const NEWEST: Format = Format::Six;
+    pub const NEWEST: Format = Format::Seven;
 
     fn of(unpacked: &[u8]) -> Option<Format> {
-        [Format::Six, Format::Five, Format::Four].into_iter().find(|&it| unpacked.starts_with(&[it as u8]))
+        [Format::Seven, Format::Six, Format::Five, Format::Four]
+            .into_iter()
+            .find(|&it| unpacked.starts_with(&[it as u8]))
     }
 }
 

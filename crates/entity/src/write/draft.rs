@@ -37,6 +37,8 @@ struct Taken {
     numbers: Vec<pb::Value>,
     /// The mutation writes the root, and so must store the counters itself.
     is_for_the_root: bool,
+    /// The root's row as the transaction has read it, if the mutation may write its counters back. The inner `None` is a missing root.
+    root_as_read: Option<Option<Bytes>>,
 }
 
 /// The changes that a transaction has made so far.
@@ -57,6 +59,7 @@ pub struct Draft<'a> {
     pub letters: Vec<Bytes>,
     /// It has the group forget which entities it has had.
     pub erases: bool,
+    raised: numbers::Raised<'a>,
 }
 
 impl<'a> Draft<'a> {
@@ -71,6 +74,7 @@ impl<'a> Draft<'a> {
             deletions: None,
             letters: Vec::new(),
             erases: false,
+            raised: numbers::Raised::default(),
             revisions: BTreeMap::new(),
         }
     }
@@ -83,6 +87,12 @@ impl<'a> Draft<'a> {
     /// Has its entities' times lag their version by this [offset](crate::Offsets).
     pub fn with_offset(self, offset: u64) -> Draft<'a> {
         Draft { offset, ..self }
+    }
+
+    /// Tells it the transaction's encoded read set, which has passed its check.
+    pub fn after_reading(mut self, read_set: &'a [u8]) -> Draft<'a> {
+        self.raised.read_set = read_set;
+        self
     }
 
     /// Works out one more mutation, and returns its result. A refusal fails the whole transaction.
@@ -127,14 +137,16 @@ impl<'a> Draft<'a> {
             return Ok(Effect { ages, conflict: true, transformed: Vec::new() });
         }
         let mut effect = Effect::default();
+        let root_as_read = self.root_as_read(rows, change, budget)?;
         let after = match (change.verb, current) {
-            (Verb::Insert, Some(_)) => return refuse(Refusal::AlreadyExists),
+            // A root that the transaction has found missing exists only for the sake of its counters.
+            (Verb::Insert, Some(_)) if root_as_read != Some(None) => return refuse(Refusal::AlreadyExists),
             (Verb::Update, None) => return refuse(Refusal::NotFound),
             (Verb::Delete, None) => return Ok(effect),
             (Verb::Delete, Some(_)) => None,
-            _ if change.is_verbatim() => Some(encode(&change.entity)),
+            _ if change.is_verbatim() && root_as_read.is_none() => Some(encode(&change.entity)),
             _ => {
-                let taken = self.take_numbers(rows, change, budget)?;
+                let taken = Taken { root_as_read, ..self.take_numbers(rows, change, budget)? };
                 Some(encode(&self.edit(change, current, &taken, &mut effect, budget)?))
             }
         };
@@ -158,12 +170,30 @@ impl<'a> Draft<'a> {
         Ok(value)
     }
 
+    /// See [`Taken::root_as_read`]. The check of the read set has shown that the stored root is the one that was read.
+    fn root_as_read<R: Rows>(
+        &mut self,
+        rows: &R,
+        change: &Change,
+        budget: &mut Budget,
+    ) -> Result<Option<Option<Bytes>>, Interrupt<R::Error>> {
+        if self.format < Format::Seven || !self.raised.may_be_undone_by(&change.row) {
+            return Ok(None);
+        }
+        let row = rows.get(&change.row).map_err(Interrupt::Failed)?;
+        let bytes = row.as_ref().map_or(0, Bytes::len);
+        budget.load_to_write(bytes)?;
+        budget.edit(bytes)?;
+        budget.edit_values(self.raised.counters.iter().map(|it| it.depth()).sum())?;
+        Ok(Some(row))
+    }
+
     /// Counts a mutation's [numbers] off in the root as it is before that mutation. A root that is missing is created.
     #[inline(never)]
     fn take_numbers<R: Rows>(
         &mut self,
         rows: &R,
-        change: &Change,
+        change: &'a Change<'a>,
         budget: &mut Budget,
     ) -> Result<Taken, Interrupt<R::Error>> {
         if !change.takes_numbers() {
@@ -178,10 +208,12 @@ impl<'a> Draft<'a> {
         budget.edit_values(levels_of_values(entity))?;
         let root = Entity::parse(entity).map_err(stored::damaged)?;
         let mut editor = Editor::new(&root.properties);
-        let mut taken = Taken { numbers: Vec::new(), is_for_the_root: row == *change.row };
+        let mut taken = Taken { is_for_the_root: row == *change.row, ..Taken::default() };
+        self.raised.root.clone_from(&row);
         for (counter, _) in change.transforms.iter().filter_map(Transform::as_next) {
             let refusal = || Interrupt::Refused(Refusal::NoNextNumber(Subject::of(entity)));
             taken.numbers.push(numbers::count(counter, &mut editor)?.ok_or_else(refusal)?);
+            self.raised.counters.insert(counter);
         }
         if !taken.is_for_the_root {
             let edited = editor.encode(root.key.ok_or(stored::DAMAGED)?, entity.len() + 32);
@@ -280,11 +312,20 @@ impl<'a> Draft<'a> {
             + change.transforms.iter().map(Transform::levels).sum::<usize>();
         budget.edit_values(levels * passes)?;
         let given = Entity::parse(&change.entity).map_err(stored::damaged)?;
-        let old = current.filter(|_| change.mask.is_some()).map(|current| Entity::parse(current.entity));
-        let old = old.transpose().map_err(stored::damaged)?.unwrap_or_default();
+        let old = properties_of(current.filter(|_| change.mask.is_some()))?;
+        let states = taken.root_as_read.as_ref().map(|read| -> Result<_, Corrupt> {
+            Ok([properties_of(read.as_deref().map(Stored::parse).transpose()?)?, properties_of(current)?])
+        });
+        let states = states.transpose()?;
         let mut editor = Editor::new(if change.mask.is_some() { &old.properties } else { &given.properties });
         if let Some(mask) = &change.mask {
             mask.copy(&given.properties, &mut editor)?;
+        }
+        if let Some(states) = &states {
+            let mut states = states.each_ref().map(|it| Editor::new(&it.properties));
+            for counter in &self.raised.counters {
+                numbers::keep_count(counter, &mut states, &mut editor)?;
+            }
         }
         effect.transformed.reserve_exact(change.transforms.len());
         let takings = change.transforms.iter().filter_map(Transform::as_next).zip(&taken.numbers);
@@ -294,6 +335,9 @@ impl<'a> Draft<'a> {
         }
         // Whatever the root's own mutation says of a counter, a number that it takes must not be given again.
         for ((counter, _), number) in takings.filter(|_| taken.is_for_the_root) {
+            if self.format >= Format::Seven && !numbers::has_place_for(counter, &mut editor)? {
+                return Err(Interrupt::Refused(Refusal::NoNextNumber(Subject::of(&change.entity))));
+            }
             let value = counter.entry(&mut editor)?;
             let exclude_from_indexes = value.exclude_from_indexes || number.exclude_from_indexes;
             *value = pb::Value { exclude_from_indexes, ..number.clone() };
@@ -320,4 +364,9 @@ impl<'a> Draft<'a> {
             Err(excess) => Err(Interrupt::Refused(Refusal::Excess(Subject::of(&edited), excess))),
         }
     }
+}
+
+/// A missing entity has no properties.
+fn properties_of(row: Option<Stored<'_>>) -> Result<Entity<'_>, Corrupt> {
+    Ok(row.map(|it| Entity::parse(it.entity)).transpose().map_err(stored::damaged)?.unwrap_or_default())
 }

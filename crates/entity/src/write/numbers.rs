@@ -3,6 +3,8 @@
 //! That value never reaches the log. The node that checks the mutation puts a plain integer in its place, and adds a transform
 //! that names the counter and the place. So limits, masks and indexes only ever see an ordinary entity.
 
+use std::collections::BTreeSet;
+
 use prost::Message;
 
 use super::Editor;
@@ -12,7 +14,7 @@ use crate::mask::{Mask, PropertyPath};
 use crate::message::{Content, Irregular, Key, Value, array_items, field, wire};
 use crate::pb::value::ValueType::{ArrayValue, EntityValue, IntegerValue, NullValue, StringValue};
 use crate::value::plain;
-use crate::{Corrupt, Invalid, layout, pb, stored};
+use crate::{Corrupt, Invalid, ReadSet, layout, pb, stored};
 
 const NEXT: &str = "__next__";
 /// It stands in for a number until that is taken. No integer has a longer encoding, so the entity cannot grow.
@@ -124,6 +126,47 @@ pub fn count<'a>(counter: &'a PropertyPath, root: &mut Editor<'a>) -> Result<Opt
         value.value_type = Some(IntegerValue(next));
         value.clone()
     }))
+}
+
+/// Whether a count can be stored in this root without destroying a value.
+pub fn has_place_for<'a>(counter: &'a PropertyPath, root: &mut Editor<'a>) -> Result<bool, Corrupt> {
+    let value = counter.entry_within_entities(root)?;
+    Ok(value.is_some_and(|it| matches!(it.value_type, Some(NullValue(_) | IntegerValue(_)))))
+}
+
+/// The counters that a transaction has raised so far.
+#[derive(Default)]
+pub struct Raised<'a> {
+    /// The transaction's encoded [`ReadSet`].
+    pub read_set: &'a [u8],
+    /// The key of the root's row, once there are any counters.
+    pub root: Vec<u8>,
+    pub counters: BTreeSet<&'a PropertyPath>,
+    has_read_root: Option<bool>,
+}
+
+impl Raised<'_> {
+    /// Whether a write of this row may carry back a counter that has been raised since the transaction read it.
+    pub fn may_be_undone_by(&mut self, row: &[u8]) -> bool {
+        self.root == row && *self.has_read_root.get_or_insert_with(|| ReadSet::includes(self.read_set, row))
+    }
+}
+
+/// Gives a counter in the root that is `written` the value that it has `now`, if the write says of it what the transaction has `read`.
+pub fn keep_count<'a>(
+    counter: &'a PropertyPath,
+    [read, now]: &mut [Editor<'a>; 2],
+    written: &mut Editor<'a>,
+) -> Result<(), Corrupt> {
+    let Some(count) = counter.get(now)? else { return Ok(()) };
+    let given = counter.get(written)?;
+    if given.map(|it| &it.value_type) == counter.get(read)?.map(|it| &it.value_type) {
+        let exclude_from_indexes = given.unwrap_or(count).exclude_from_indexes;
+        if let Some(value) = counter.entry_within_entities(written)? {
+            *value = pb::Value { exclude_from_indexes, ..count.clone() };
+        }
+    }
+    Ok(())
 }
 
 /// The value at the place that a transform of [`set_apart`] names. Only a faulty node names one that the entity lacks.

@@ -85,7 +85,7 @@ impl Refusal {
     pub(super) fn encode(self, format: Format) -> bytes::Bytes {
         match format {
             Format::Four => self.worded(format).encode(),
-            Format::Five | Format::Six => codec::encode(FORMAT, &self),
+            Format::Five | Format::Six | Format::Seven => codec::encode(FORMAT, &self),
         }
     }
 
@@ -171,7 +171,9 @@ impl Refusal {
             )),
             Refusal::Excess(key, excess) => invalid(match (excess.describe(&key.describe()), format) {
                 (problem, Format::Four) => problem,
-                (problem, Format::Five | Format::Six) => format!("after its masks and transforms, {problem}"),
+                (problem, Format::Five | Format::Six | Format::Seven) => {
+                    format!("after its masks and transforms, {problem}")
+                }
             }),
         }
     }

@@ -1,14 +1,14 @@
 //! A commit takes the next number from its group's root.
 
 use quorate_entity::pb::mutation::ConflictDetectionStrategy::BaseVersion;
-use quorate_entity::{Commit, Committed, Format, Holder, Mutation, Outcome, ReadSet, pb};
+use quorate_entity::{Commit, Committed, Format, Holder, Mutation, Outcome, Read, ReadSet, pb};
 use quorate_protocol::Txn;
 
 use crate::build::{
     Op, array, delete, double, embedded, filler, filter, increment, insert, int, key, mask, query, scope,
     send, text, upsert,
 };
-use crate::replica::{Replica, START, id, lookup};
+use crate::replica::{Replica, START, id, listing, lookup};
 
 fn next(counter: &str) -> pb::Value {
     embedded(&[("__next__", text(counter))])
@@ -26,7 +26,7 @@ fn txn(number: u64, observed: ReadSet, mutations: impl IntoIterator<Item = pb::M
     let (mutations, now) = (checked(mutations), START + 1000 * number);
     let group = mutations[0].group;
     let commit = Commit::new(id(number), now, now, observed, mutations);
-    commit.in_format(Format::Six).into_checked_txn(group).unwrap()
+    commit.in_format(Format::NEWEST).into_checked_txn(group).unwrap()
 }
 
 fn commit(replica: &mut Replica, mutations: impl IntoIterator<Item = pb::Mutation>) -> Outcome {
@@ -116,6 +116,73 @@ fn the_root_keeps_a_counter_from_which_it_takes_a_number_itself() {
         assert_eq!(stored(&replica, "U/ada", properties[0].0), Some(int(expected)));
     }
     assert_eq!(told(commit(&mut replica, [delete("U/ada"), delivery(2)])), [vec![], vec![int(1)]]);
+}
+
+/// Commits a transaction that has made this read.
+fn commit_after(
+    replica: &mut Replica,
+    read: Read,
+    mutations: impl IntoIterator<Item = pb::Mutation>,
+) -> Outcome {
+    replica.apply(&[txn(replica.applied.0, replica.observe(read), mutations)]).remove(0)
+}
+
+#[test]
+fn a_root_that_is_written_back_keeps_the_numbers_of_its_transaction_in_any_order() {
+    let reads =
+        [lookup(&["U/ada"]), lookup(&["U/ada"]).provisional(), listing(&query("U/ada", "U", vec![], &[]))];
+    for (read, place, has_mask) in
+        reads.iter().flat_map(|read| (0..6).map(move |case| (read, case % 3, case >= 3)))
+    {
+        let mut replica = Replica::default();
+        told(commit(&mut replica, [upsert("U/ada", &[])]));
+        for round in 0..3 {
+            let mut root = replica.entity("U/ada").unwrap().properties;
+            root.insert("unread".into(), int(round));
+            let root =
+                upsert("U/ada", &Vec::from_iter(root.iter().map(|(name, it)| (&name[..], it.clone()))));
+            let property_mask = mask(&["unread", "uid", "of"]).filter(|_| has_mask);
+            let nested =
+                upsert(&format!("U/ada/N/{}", round + 1), &[("n", next("of.inbox")), ("uid", next("uid"))]);
+            let mut mutations = vec![delivery(round as u64 + 1), nested];
+            mutations.insert(place, pb::Mutation { property_mask, ..root });
+            let numbers = told(commit_after(&mut replica, read.clone(), mutations)).concat();
+            assert_eq!(numbers, [2 * round + 1, round + 1, 2 * round + 2].map(int), "{place} {has_mask}");
+            assert_eq!(stored(&replica, "U/ada", "unread"), Some(int(round)));
+        }
+    }
+}
+
+#[test]
+fn a_root_that_was_found_missing_can_be_inserted_after_a_number() {
+    let mut replica = Replica::default();
+    let mutations = [delivery(1), insert("U/ada", &[("name", text("Ada"))])];
+    assert!(matches!(commit(&mut replica, mutations.clone()), Outcome::AlreadyExists { .. }));
+    told(commit_after(&mut replica, lookup(&["U/ada"]), mutations));
+    assert_eq!(["uid", "name"].map(|it| stored(&replica, "U/ada", it)), [int(1), text("Ada")].map(Some));
+    let again = commit_after(&mut replica, lookup(&["U/ada"]), [delivery(2), insert("U/ada", &[])]);
+    assert!(matches!(again, Outcome::AlreadyExists { .. }));
+}
+
+#[test]
+fn a_write_that_does_not_carry_back_what_was_read_replaces_the_counter() {
+    for (read, written) in [("U/ada", Some(100)), ("U/ada", Some(0)), ("U/ada", None), ("U/ada/M/9", Some(5))]
+    {
+        let mut replica = Replica::default();
+        told(commit(&mut replica, [upsert("U/ada", &[("uid", int(5))])]));
+        let root = upsert("U/ada", &Vec::from_iter(written.map(|it| ("uid", int(it)))));
+        assert_eq!(told(commit_after(&mut replica, lookup(&[read]), [delivery(1), root])).concat(), [int(6)]);
+        assert_eq!(stored(&replica, "U/ada", "uid"), written.map(int));
+    }
+}
+
+#[test]
+fn the_roots_own_number_destroys_nothing_that_its_mutation_writes() {
+    for (counter, value) in [("of.inbox", text("x")), ("of", text("x")), ("of", embedded(&[("a", int(1))]))] {
+        let outcome =
+            commit(&mut Replica::default(), [upsert("U/ada", &[("n", next(counter)), ("of", value)])]);
+        assert!(format!("{outcome:?}").contains("other than an integer"), "{outcome:?}");
+    }
 }
 
 #[test]

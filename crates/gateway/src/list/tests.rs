@@ -123,7 +123,11 @@ fn a_full_ring_drops_young_transactions_and_keeps_what_copies_need() {
     let open = || ListFile::open_with(file.path(), 64 * PAGE_BYTES).unwrap();
     let (mut list, begun) = (open(), |number| if number % 50 == 0 { 0 } else { number });
     list.keep_from(Instant(0));
-    (1..10_000).for_each(|number| list.put(key(number), begun(number), &value(number)).unwrap());
+    for number in 1..10_000 {
+        // A record's length depends on its time, so that is fixed.
+        let (written, value) = (Instant(1 << 30), &value(number));
+        list.add(&Record { key: key(number), begun: begun(number), written, value }).unwrap();
+    }
     drop(list);
     let list = open();
     assert!(list.complete_from() > 9000);

@@ -51,8 +51,10 @@ impl Membership {
         let mut notice = None;
         if !is_alone {
             let settled = tokio::time::sleep(SETTLE_FOR.saturating_sub(known_for));
-            let Some(given) = self.stop_all_stamps().await? else { return Ok(()) };
-            notice = Some(given);
+            if self.map().allows(Feature::NoticeOfRise) {
+                let Some(given) = self.stop_all_stamps().await? else { return Ok(()) };
+                notice = Some(given);
+            }
             settled.await;
         }
         let has_risen = AtomicBool::new(false);

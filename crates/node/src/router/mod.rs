@@ -68,7 +68,10 @@ impl Deref for Router {
 impl Router {
     /// The newest format of transactions that the cluster's version allows.
     pub fn format_of_writes(&self) -> Format {
-        if self.replicas().directory.map().allows(Feature::TransactionFormat6) {
+        let map = self.replicas().directory.map();
+        if map.allows(Feature::TransactionFormat7) {
+            Format::Seven
+        } else if map.allows(Feature::TransactionFormat6) {
             Format::Six
         } else {
             Format::Five

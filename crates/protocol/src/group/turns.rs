@@ -213,9 +213,8 @@ impl Group {
         }
         let (leader, waited_ms) = (self.state.leader, cx.now().since(began).as_millis() as u32);
         self.turns.waiting[index].after = None;
-        // Below version 14 there is no date, and the leader may not understand a detour.
         // Script: turns/a_turn_lasts_until_a_distant_client_can_commit
-        let detour = cx.env.date.and(visitor).and_then(|region| cx.env.links.round_trip(cx.now(), region));
+        let detour = visitor.and_then(|region| cx.env.links.round_trip(cx.now(), region));
         let request = match detour.map(|it| it.as_millis() as u32) {
             Some(detour_ms) => GroupMessage::AskDistantTurn { txn, entity, leader, waited_ms, detour_ms },
             None => GroupMessage::AskTurn { txn, entity, leader, waited_ms },

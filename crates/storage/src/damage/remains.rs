@@ -89,7 +89,7 @@ impl Store {
         let decided = self.load_within(group, Reach::Sweep)?.acceptor.decided;
         let beyond = decided.filter(|it| it.head.applied > own.head.applied);
         let (head, log_digest) = beyond.map_or((own.head, own.log_digest), |it| (it.head, it.hash));
-        Ok(transfer::whole_state(head, log_digest, &state.into_rows(head.applied)))
+        Ok(transfer::whole_state(head, log_digest, &state.into_rows(head.applied), self.version()))
     }
 }
 

@@ -145,7 +145,7 @@ impl<'a> GroupLock<'a> {
                 memory.metadata.damaged.entry(group).or_default().state = state;
                 memory.cache.remove(&group);
             } else if memory.metadata.damaged.remove(&group).is_some() {
-                bytes += memory.note_strays(group);
+                bytes += memory.note_strays(parts, group);
             }
         }
         if let Some(record) = record.as_ref().filter(|_| !is_beneath_mark) {

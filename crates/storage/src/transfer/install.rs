@@ -190,7 +190,7 @@ impl Prepared<'_> {
             memory.metadata.staged.remove(&group);
             let bytes = match &listed {
                 Some(rows) => memory.list_rows(group, rows, false),
-                None => memory.note_strays(group),
+                None => memory.note_strays(parts, group),
             };
             parts.usage.add(Class::Heavy, bytes as i64, Duration::ZERO);
             // The new state may have other rows under the same digest, and has no history here.

@@ -12,15 +12,18 @@ use bytes::Bytes;
 pub use founding::Founded;
 use page::Content;
 use quorate_entity::{Corrupt, validate_row};
+use quorate_protocol::version::Feature;
 use quorate_protocol::{Digest, Head, Page};
 
 use crate::engine::layout::chain;
 
 /// The state of a group that is given up, in one page. No execution has led to it, so its digest is that of its rows.
-pub fn whole_state(head: Head, log_digest: u64, rows: &BTreeMap<Vec<u8>, Bytes>) -> Page {
+pub fn whole_state(head: Head, log_digest: u64, rows: &BTreeMap<Vec<u8>, Bytes>, version: u32) -> Page {
     let rows = Vec::from_iter(rows.iter().map(|(key, value)| (&key[..], &value[..])));
     let hash = rows.iter().fold(log_digest, |hash, (key, value)| chain(chain(hash, key), value));
-    let rows = Content { log_digest, digest: Digest::of_given_up(hash), rows }.pack();
+    let is_marked = Feature::MarkedGiveUps.is_allowed_at(version);
+    let digest = if is_marked { Digest::of_given_up(hash) } else { Digest(hash.to_le_bytes()) };
+    let rows = Content { log_digest, digest, rows }.pack();
     Page { head, from: None, next: None, rows }
 }
 
