@@ -73,6 +73,8 @@ fn the_listed_keys_follow_writes_restarts_installs_and_the_catalog() {
 fn the_keys_of_a_damaged_copy_go_when_it_is_replaced() {
     for is_restarted in [false, true] {
         let (peer, mut disk) = (Fixture::new(), Fixture::new());
+        // Only from version 15 on does the note outlast a restart.
+        disk.store.raise_version(if is_restarted { 15 } else { 14 }).unwrap();
         for disk in [&peer, &disk] {
             declare(disk, BY_TIME);
             USERS.for_each(|user| (1..=10).for_each(|it| disk.apply(user, delivery(user, it, 10))));
