@@ -20,7 +20,6 @@ const (
 	chunkSize       = 250 << 10 // An entity has at most 1 MB.
 	writesAtOnce    = 32
 	readAhead       = 2 << 20
-	longestUpload   = time.Hour
 	longestImport   = 24 * time.Hour
 	valuesInAFilter = 30
 )
@@ -78,40 +77,37 @@ func (a account) write(m *message, raw []byte, publish func(finish func(*txn) er
 
 // sweep deletes the chunks that unfinished uploads and removed messages have left, if those are old enough at that time.
 func (a account) sweep(now time.Time) error {
-	offset, err := a.offsetOfLeftovers()
-	if err != nil {
-		return err
-	}
-	givenUp, settled := now.Add(-longestUpload), now.Add(offset-longestImport).UnixMicro()
 	var uploads, leftovers []*message
-	err = a.read(func(tx *txn) (err error) {
-		uploads, leftovers = nil, nil
+	var anyLeftover []*datastore.Key
+	err := a.read(func(tx *txn) (err error) {
+		uploads = nil
 		if _, err = tx.query(datastore.NewQuery("Upload").Ancestor(a.root), &uploads); err == nil {
-			_, err = tx.query(datastore.NewQuery("Leftover").Ancestor(a.root).FilterField("__version__", "<", settled), &leftovers)
+			anyLeftover, err = tx.query(datastore.NewQuery("Leftover").Ancestor(a.root).KeysOnly().Limit(1), nil)
 		}
 		return err
 	})
-	uploads = slices.DeleteFunc(uploads, func(m *message) bool { return m.Written.After(givenUp) })
-	// Chunks that were written lately may be those of an import, which has yet to write a message that names them.
-	isRewritten := func(tx *txn, m *message) (bool, error) {
-		keys, err := tx.query(datastore.NewQuery("Chunk").Ancestor(m.Body).FilterField("__version__", ">=", settled).KeysOnly(), nil)
-		return len(keys) > 0, err
+	uploads = slices.DeleteFunc(uploads, func(m *message) bool { return m.Written.After(now.Add(-longestImport)) })
+	if err != nil || len(uploads)+len(anyLeftover) == 0 { // That spares the write which measures the offset.
+		return err
 	}
-	never := func(*txn, *message) (bool, error) { return false, nil }
-	return cmp.Or(err, a.deleteInBatches(uploads, never), a.deleteInBatches(leftovers, isRewritten))
-}
-
-// offsetOfLeftovers spares the write that measures the offset of versions, unless a sweep will need it.
-func (a account) offsetOfLeftovers() (time.Duration, error) {
-	var keys []*datastore.Key
-	err := a.read(func(tx *txn) (err error) {
-		keys, err = tx.query(datastore.NewQuery("Leftover").Ancestor(a.root).KeysOnly().Limit(1), nil)
+	offset, err := a.versionOffset()
+	if err != nil {
+		return err
+	}
+	settled := now.Add(offset - longestImport).UnixMicro()
+	err = a.read(func(tx *txn) (err error) {
+		leftovers = nil
+		_, err = tx.query(datastore.NewQuery("Leftover").Ancestor(a.root).FilterField("__version__", "<", settled), &leftovers)
 		return err
 	})
-	if len(keys) == 0 {
-		return 0, err
-	}
-	return a.versionOffset()
+	return cmp.Or(err, a.deleteInBatches(append(uploads, leftovers...), settled))
+}
+
+// isRewritten tells whether a body has chunks of this version or later. They may be those of an import, which has yet to
+// write a message that names them.
+func isRewritten(tx *txn, m *message, version int64) (bool, error) {
+	keys, err := tx.query(datastore.NewQuery("Chunk").Ancestor(m.Body).FilterField("__version__", ">=", version).KeysOnly(), nil)
+	return len(keys) > 0, err
 }
 
 // One transaction of a sweep has at most so many bodies, and so much mail. A commit may delete 512 MiB.
@@ -120,7 +116,7 @@ const (
 	batchBytes  = 64 << 20
 )
 
-func (a account) deleteInBatches(all []*message, isSpared func(*txn, *message) (bool, error)) (err error) {
+func (a account) deleteInBatches(all []*message, settled int64) (err error) {
 	for len(all) > 0 && err == nil {
 		count := 0
 		for size := 0; count < min(len(all), sweptAtOnce) && size < batchBytes; count++ {
@@ -129,7 +125,7 @@ func (a account) deleteInBatches(all []*message, isSpared func(*txn, *message) (
 		err = a.editMessages(messageKeys(all[:count]), func(tx *txn, found []*message) error {
 			var leaving []*message
 			for _, m := range found {
-				if spared, err := isSpared(tx, m); err != nil {
+				if spared, err := isRewritten(tx, m, settled); err != nil {
 					return err
 				} else if !spared {
 					leaving = append(leaving, m)

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"log"
 	"slices"
 
 	"cloud.google.com/go/datastore"
@@ -33,10 +34,12 @@ func (p *page) name() string { return fmt.Sprintf("%010d-%012d", p.Validity, p.N
 
 type ledger struct {
 	page
-	folder *datastore.Key
-	stored []*datastore.Key // Its pages, with any that an import has brought back.
-	gone   imap.UIDSet
-	isTrue bool // No later page has ever been written.
+	folder  *datastore.Key
+	stored  []*datastore.Key // Its pages, with any that an import has brought back.
+	gone    imap.UIDSet
+	isTrue  bool  // No later page has ever been written.
+	version int64 // The highest of its pages' versions.
+	seals   []*datastore.Key
 }
 
 func ledgerKey(folderKey *datastore.Key) *datastore.Key {
@@ -52,28 +55,59 @@ func readLedger(tx *txn, folderKey *datastore.Key) (*ledger, error) {
 	}
 	l.page = pages[len(keys)-1]
 	l.gone = unpack(l.Gone)
-	// A restored or salvaged cluster cannot show that deletion. Nor can one that has only imported the page.
-	deleted, err := tx.query(deletedSince(ledgerKey(folderKey), l.Follows), nil)
+	var versions []versioned
+	if _, err = tx.query(datastore.NewQuery("Page").Ancestor(ledgerKey(folderKey)).Project("__version__"), &versions); err != nil {
+		return l, err
+	}
+	for _, page := range versions {
+		l.version = max(l.version, page.Version)
+	}
+	if l.seals, err = tx.query(datastore.NewQuery("Seal").Ancestor(ledgerKey(folderKey)).KeysOnly(), nil); err != nil {
+		return l, err
+	}
+	// A restored or salvaged cluster cannot list the deletions since either version. Nor can one that has only imported the page.
+	since := l.Follows
+	if l.isSealed() {
+		since = l.version
+	}
+	deleted, err := tx.query(deletedSince(ledgerKey(folderKey), since), nil)
 	if status.Code(err) == codes.OutOfRange {
 		return l, nil
 	}
-	l.isTrue = slices.ContainsFunc(deleted, func(key *datastore.Key) bool { return key.Name == l.Replaces }) &&
+	l.isTrue = (l.isSealed() || slices.ContainsFunc(deleted, func(key *datastore.Key) bool { return key.Kind == "Page" && key.Name == l.Replaces })) &&
 		!slices.ContainsFunc(deleted, func(key *datastore.Key) bool { return key.Name > l.name() })
 	return l, err
 }
 
+// A seal says that the ledger was true at the version in its key. The deletion that shows this is forgotten after a month.
+// Whatever puts a page back gives it another version, and so breaks its seal.
+func (l *ledger) seal() *datastore.Key {
+	return datastore.IDKey("Seal", l.version, ledgerKey(l.folder))
+}
+
+func (l *ledger) isSealed() bool { return slices.ContainsFunc(l.seals, l.seal().Equal) }
+
+// ledger reads a folder's ledger, and seals it if that is due.
 func (a account) ledger(folderKey *datastore.Key) (l *ledger, err error) {
 	err = a.read(func(tx *txn) (err error) {
 		l, err = readLedger(tx, folderKey)
 		return err
 	})
+	if err == nil && l.isTrue && !l.isSealed() {
+		if err := (account{store: a.store}).transact(func(tx *txn) error {
+			tx.put(l.seal(), &struct{}{})
+			return nil
+		}); err != nil {
+			log.Print("a ledger gets its seal later: ", err)
+		}
+	}
 	return l, err
 }
 
 // editLedger writes a new page if edit says that it has changed something.
 func (a account) editLedger(folderKey *datastore.Key, edit func(*ledger) (bool, error)) error {
 	root := ledgerKey(folderKey)
-	return a.transact(func(tx *txn) error {
+	err := a.transact(func(tx *txn) error {
 		if _, err := lookup[struct{}](tx, []*datastore.Key{root}); err != nil { // Rivals take turns at this entity.
 			return err
 		}
@@ -84,17 +118,16 @@ func (a account) editLedger(folderKey *datastore.Key, edit func(*ledger) (bool, 
 			return err
 		}
 		l.Number, l.Gone, l.Replaces = l.Number+1, pack(l.gone), l.stored[len(l.stored)-1].Name
-		var earlier []versioned
-		_, err = tx.query(datastore.NewQuery("Page").Ancestor(root).Project("__version__"), &earlier)
-		l.Follows = 0
-		for _, page := range earlier {
-			l.Follows = max(l.Follows, page.Version)
-		}
-		tx.delete(l.stored...)
+		l.Follows = l.version
+		tx.delete(append(l.stored, l.seals...)...)
 		tx.put(datastore.NameKey("Page", l.name(), root), &l.page)
 		tx.put(root, &struct{}{})
-		return err
+		return nil
 	})
+	if err == nil { // The folder may not be opened again for months.
+		_, err = a.ledger(folderKey)
+	}
+	return err
 }
 
 // record raises a ledger's bound and adds to the UIDs that are gone, unless it has all that already.

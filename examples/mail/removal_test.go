@@ -73,7 +73,7 @@ func TestAnInterruptedDeleteCanBeFinished(t *testing.T) {
 }
 
 // Bug 3126.
-func TestALoginDeletesWhatAnOldUploadHasLeft(t *testing.T) {
+func TestASweepDeletesWhatAnOldUploadHasLeftUnlessAnImportHasWrittenIt(t *testing.T) {
 	address, _ := withNotes(t, 0)
 	a, large := db.account(address), strings.Repeat("x", 3*chunkSize)
 	keys := func(kind string) []*datastore.Key {
@@ -88,14 +88,33 @@ func TestALoginDeletesWhatAnOldUploadHasLeft(t *testing.T) {
 	if len(uploads) != 2 {
 		t.Fatal("nothing names the chunks", keys("Chunk"))
 	}
-	var old message
-	must(0, db.client.Get(t.Context(), uploads[0], &old))
-	must(db.client.Put(t.Context(), uploads[0], &message{Body: old.Body, Size: old.Size}))
-	for login(t, usWest, address); len(keys("Upload")) > 1; {
-		time.Sleep(20 * time.Millisecond)
+	// Both are old, as in a restored store. An import has just written a chunk of the second again.
+	for _, key := range uploads {
+		var old message
+		must(0, db.client.Get(t.Context(), key, &old))
+		must(db.client.Put(t.Context(), key, &message{Body: old.Body, Size: old.Size}))
 	}
-	if left := keys("Chunk"); len(left) == 0 || left[0].Parent.Name != uploads[1].Name {
-		t.Error("only the recent upload should have chunks:", left)
+	must(0, a.sweep(time.Now()))
+	if len(keys("Upload")) != 2 {
+		t.Fatal("an upload whose chunks were just written is gone")
+	}
+	imported := datastore.IDKey("Chunk", 2, datastore.NameKey("Body", uploads[1].Name, a.root))
+	must(db.client.Put(t.Context(), imported, &chunk{[]byte("x")}))
+	var version int64
+	must(0, db.read(func(tx *txn) (err error) {
+		version, err = groupVersion(tx, a.root)
+		return err
+	}))
+	must(0, a.sweep(time.UnixMicro(version).Add(longestImport)))
+	if left := keys("Upload"); len(left) != 1 || !left[0].Equal(uploads[1]) {
+		t.Error("only the imported upload should be left:", left)
+	}
+	if left := keys("Chunk"); len(left) == 0 || left[0].Parent.Name != uploads[1].Name || left[len(left)-1].Parent.Name != uploads[1].Name {
+		t.Error("only the imported upload should have chunks:", left)
+	}
+	must(0, db.client.DeleteMulti(t.Context(), keys("Chunk")))
+	for login(t, usWest, address); len(keys("Upload")) > 0; {
+		time.Sleep(20 * time.Millisecond)
 	}
 }
 
