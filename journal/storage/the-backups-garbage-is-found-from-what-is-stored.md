@@ -20,6 +20,8 @@ The list is appended to the index, so `8ca22a63` passes over it, and leaves it o
 
 **The age.** The oldest listed change is an upper bound for how long anything deleted has stayed, since an insert counts too. It stays in the list until the files of its base are gone. It is in running time, like the retention, so that neither a wrong date nor an outage raises an alarm. A change that an earlier release has saved counts from when this one first sees it. Taking the base's age instead would have failed the status of every idle backup for a week after the upgrade.
 
+A first version also took a failed listing for files that would not go. In a shard that had been quiet for months, one passing error then failed the status for hours. Now only a delete that fails counts, and a listing that fails is an error of the round.
+
 A busy shard's garbage rightly reaches two periods and the time of two sweeps. The statuses allow a tenth of a period for those, which is 17 hours by default, and a minute for the rounds.
 
 **What is left.** A base whose time is from a date in the future does not expire until that date. The statuses now report it.

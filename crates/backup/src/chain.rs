@@ -46,8 +46,8 @@ pub struct Chain {
     uncounted: u64,
     footnote: Footnote,
     changes: Changes,
-    /// The running time of the last search for files to delete, and the first increment that it has spared.
-    collected: Option<(u64, u64)>,
+    /// The running time of the last search for files to delete, with the first base then and whether that was old.
+    collected: Option<(u64, (u64, bool))>,
     /// What that search has had to leave.
     uncollected: Option<Garbage>,
     /// The cluster's running time, as of the last [`Chain::tidy`].
@@ -181,6 +181,8 @@ impl Chain {
 
     /// Its oldest garbage, as of the last [`Chain::tidy`].
     pub fn garbage(&self) -> Option<Garbage> {
+        // An index is written before the files go that it has let expire, so only a listing tells whether those still count.
+        self.collected?;
         let changed =
             self.changes.oldest().map(|since| Garbage { since: since.min(self.running), obstacle: None });
         Garbage::oldest(changed.iter().chain(&self.uncollected))
@@ -284,37 +286,35 @@ impl Chain {
             self.changes.drop_before(self.chapter.bases[0].first, false);
             self.put(self.next_file())?;
         }
-        // Until the first base is old, a reader may need the files before it, if its writer could not read them.
-        let first =
-            self.chapter.bases.first().filter(|base| is_old(base, horizon)).map_or(1, |base| base.first);
-        let pause = (running.end - running.start) / COLLECTIONS_IN_A_PERIOD;
-        if self.collected.is_none_or(|(time, spared)| spared != first || running.end.abs_diff(time) > pause) {
-            self.collect(first);
+        let first = self.chapter.bases.first().copied().unwrap_or_default();
+        let (state, pause) = ((first.first, is_old(&first, horizon)), (running.end - running.start) / COLLECTIONS_IN_A_PERIOD);
+        if self.collected.is_none_or(|(time, then)| then != state || running.end.abs_diff(time) > pause) {
+            self.collect(first, state.1)?;
+            self.collected = Some((running.end, state));
         }
         Ok(())
     }
 
-    /// A store that forbids deleting must still get the new writes, so a failure is only reported.
-    fn collect(&mut self, first: u64) {
-        self.collected = Some((self.running, first));
-        let collect = || {
-            let is_passed =
-                first > 1 && self.chapter.bases[0].time <= self.backup.tally_in(TallyFile::Latest)?.end();
-            let first = if is_passed { first } else { 1 };
-            self.backup.collect(self.shard, first, self.end).map(|()| first)
-        };
-        match collect() {
-            Ok(first) => {
-                self.changes.drop_before(first, true);
-                self.uncollected = None;
-            }
-            Err(error) => {
-                let replaced =
-                    self.footnote.ages.iter().find(|&&(base, _)| base == first).map(|&(_, ended)| ended);
-                let since = self.uncollected.as_ref().map(|it| it.since).or(replaced).unwrap_or(self.running);
-                self.uncollected = Some(Garbage { since, obstacle: Some(error.to_string()) });
+    /// Deletes the files before the first base, and unfinished ones. A store that forbids deleting must still get the new writes, so
+    /// that is only reported.
+    fn collect(&mut self, first: Base, is_old: bool) -> Result<()> {
+        let (bucket, folder) = (&self.backup.bucket, increment::folder(self.shard));
+        let obstacle = |since, error: Error| Garbage { since, obstacle: Some(error.to_string()) };
+        let since = self.uncollected.as_ref().map_or(self.running, |it| it.since);
+        let mut left = bucket.delete_unfinished(&folder, self.end).err().map(|it| obstacle(since, it));
+        let mut earlier = if first.first > 1 { bucket.list(&folder)? } else { BTreeMap::new() };
+        earlier.retain(|&number, _| number < first.first);
+        // Until the base is old, a reader may need them, if its writer could not read them.
+        if !earlier.is_empty() && is_old && first.time <= self.backup.sound_tallies(&[TallyFile::Latest])?.end() {
+            let replaced = self.footnote.ages.iter().find(|it| it.0 == first.first).map_or(since, |it| it.1);
+            match bucket.delete(&folder, earlier.keys().map(|&number| increment::name(self.shard, number))) {
+                Ok(()) => earlier.clear(),
+                Err(error) => left = Some(obstacle(replaced, error)),
             }
         }
+        self.changes.drop_before(first.first, earlier.is_empty());
+        self.uncollected = left;
+        Ok(())
     }
 
     /// Begins the round of this `time`. The backup is known to have every write that was acknowledged before `covered`.

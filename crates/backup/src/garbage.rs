@@ -3,10 +3,9 @@
 //! It is found from what is stored. Each increment says since when its bases have been out of date, and a listing shows which files
 //! no base needs. So no crash, failed request or change of writer leaves any for good.
 
-use quorate_protocol::Shard;
 use serde::{Deserialize, Serialize};
 
-use crate::{Backup, Result, Settings, increment};
+use crate::Settings;
 
 /// The time of a change that a writer has noted without knowing the running time. The next one that knows it takes its own.
 const UNDATED: u64 = u64::MAX;
@@ -64,7 +63,7 @@ impl Garbage {
 
     /// Fails if it has outlasted the promise at this running time. That is two retention periods, and a tenth of one for the copying.
     /// After a pause or a change of the retention, a backup needs one period to catch up, so its `uptime` counts too.
-    pub fn check(&self, settings: &Settings, running: u64, uptime: u64) -> std::result::Result<(), String> {
+    pub fn check(&self, settings: &Settings, running: u64, uptime: u64) -> Result<(), String> {
         let (retention, age) =
             (settings.retention_s.saturating_mul(1_000_000), running.saturating_sub(self.since));
         let last_period = retention.saturating_add(retention / 10 + ROUNDS_MICROS);
@@ -80,20 +79,6 @@ impl Garbage {
             "the backup may still have what was deleted {} s ago, which is over twice its retention: {why}",
             age / 1_000_000
         ))
-    }
-}
-
-impl Backup {
-    /// Deletes a shard's increments before `first`, and what interrupted writes have left of those up to `end`. A rival may be
-    /// writing a later one.
-    pub(crate) fn collect(&self, shard: Shard, first: u64, end: u64) -> Result<()> {
-        let folder = increment::folder(shard);
-        let unfinished = self.bucket.delete_unfinished(&folder, end);
-        if first > 1 {
-            let expired = self.bucket.list(&folder)?.into_keys().filter(|&number| number < first);
-            self.bucket.delete(&folder, expired.map(|number| increment::name(shard, number)))?;
-        }
-        unfinished
     }
 }
 

@@ -133,3 +133,20 @@ fn a_delete_that_keeps_failing_is_reported_and_stops_no_round() {
     world.idle_for(0);
     world.assert_is_rid_of(&secret);
 }
+
+/// The last index still lists the change that has outdated the first base. A link that leads to itself makes a listing fail.
+#[test]
+fn a_listing_that_fails_in_a_clean_shard_is_not_taken_for_old_garbage() {
+    let mut world = World::new(5, None);
+    let (secret, shard) = world.write_secret();
+    world.complete();
+    world.overwrite_secret();
+    world.idle_for(9);
+    let mut chain = Chain::load(world.backup.clone(), shard, 0).unwrap();
+    let obstacle = world.folder().join(format!("shards/{:05}/loop", shard.0));
+    std::os::unix::fs::symlink(".", &obstacle).unwrap();
+    assert!(world.round_of(&mut chain, shard, world.now - RETENTION).is_err());
+    assert_eq!(chain.garbage(), None);
+    fs::remove_file(obstacle).unwrap();
+    world.assert_is_rid_of(&secret);
+}
