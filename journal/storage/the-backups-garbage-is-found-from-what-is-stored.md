@@ -24,4 +24,6 @@ A first version also took a failed listing for files that would not go. In a sha
 
 A busy shard's garbage rightly reaches two periods and the time of two sweeps. The statuses allow a tenth of a period for those, which is 17 hours by default, and a minute for the rounds.
 
+**Across releases.** `8ca22a63` left the message of bug 9250 in a backup with a retention of 15 s, and we put an unfinished file beside it. Both were gone 24 s after this release had taken the folder over. `8ca22a63` then verified that backup, restored it exactly, and continued it.
+
 **What is left.** A base whose time is from a date in the future does not expire until that date. The statuses now report it.

@@ -183,29 +183,32 @@ impl Bucket {
 
     /// Deletes what interrupted writes have left of the files with numbers up to `last`. In a folder, the library writes `NAME#1`
     /// and then gives that its name. It neither lists nor deletes such a file.
-    pub fn delete_unfinished(&self, folder: &str, last: u64) -> Result<()> {
+    ///
+    /// The outer error is that of the listing, and the inner one says that such a file stays.
+    pub fn delete_unfinished(&self, folder: &str, last: u64) -> Result<Result<()>> {
         if !self.is_folder() {
-            return Ok(());
+            return Ok(Ok(()));
         }
         let is_doomed = move |name: &str| {
             name.split_once('#').is_some_and(|(number, _)| number.parse().is_ok_and(|it: u64| it <= last))
         };
-        let unless_gone =
-            |error: io::Error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) };
-        let delete = move |path| {
-            fs::read_dir(path)?.try_for_each(|file| match file? {
-                file if file.file_name().to_str().is_some_and(is_doomed) => {
-                    fs::remove_file(file.path()).or_else(unless_gone)
-                }
-                _ => Ok(()),
-            })
+        let unless_gone = |error: io::Error| match error.kind() {
+            io::ErrorKind::NotFound => Ok(()),
+            _ => Err(object_store::Error::Generic { store: "folder", source: error.into() }),
+        };
+        let delete = move |path| match fs::read_dir(path).and_then(|files| files.collect::<io::Result<Vec<_>>>()) {
+            Ok(files) => {
+                let doomed = files.iter().filter(|it| it.file_name().to_str().is_some_and(is_doomed));
+                Ok(Vec::from_iter(doomed.map(|it| fs::remove_file(it.path()).or_else(unless_gone))).into_iter().collect::<object_store::Result<()>>())
+            }
+            Err(error) => unless_gone(error).map(Ok),
         };
         let deleting = async {
             let path = LocalFileSystem::new().path_to_filesystem(&self.path(folder))?;
-            let deleted = tokio::task::spawn_blocking(move || delete(path).or_else(unless_gone)).await?;
-            deleted.map_err(|error| object_store::Error::Generic { store: "folder", source: error.into() })
+            tokio::task::spawn_blocking(move || delete(path)).await?
         };
-        self.call(0, deleting).map_err(|it| self.explain(folder, it))
+        let explain = |error| self.explain(folder, error);
+        self.call(0, deleting).map(|it| it.map_err(explain)).map_err(explain)
     }
 
     /// Deletes files of a folder. It is no error if they are gone already.

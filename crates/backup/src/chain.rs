@@ -301,7 +301,7 @@ impl Chain {
         let (bucket, folder) = (&self.backup.bucket, increment::folder(self.shard));
         let obstacle = |since, error: Error| Garbage { since, obstacle: Some(error.to_string()) };
         let since = self.uncollected.as_ref().map_or(self.running, |it| it.since);
-        let mut left = bucket.delete_unfinished(&folder, self.end).err().map(|it| obstacle(since, it));
+        let mut left = bucket.delete_unfinished(&folder, self.end)?.err().map(|it| obstacle(since, it));
         let mut earlier = if first.first > 1 { bucket.list(&folder)? } else { BTreeMap::new() };
         earlier.retain(|&number, _| number < first.first);
         // Until the base is old, a reader may need them, if its writer could not read them.
@@ -312,7 +312,7 @@ impl Chain {
                 Err(error) => left = Some(obstacle(replaced, error)),
             }
         }
-        self.changes.drop_before(first.first, earlier.is_empty());
+        self.changes.drop_before(first.first, earlier.is_empty() && left.is_none());
         self.uncollected = left;
         Ok(())
     }
