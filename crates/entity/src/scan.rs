@@ -107,7 +107,7 @@ pub struct ScanGroupsResponse {
     /// The `start_message` of the next request.
     #[prost(bytes = "vec", tag = "7")]
     pub next_message: Vec<u8>,
-    /// The answer to `marks_of`. It is missing until the cluster has been upgraded to version 14.
+    /// The answer to `marks_of`. It is missing until the cluster has been upgraded to version 14, and for a group that has been erased.
     #[prost(message, optional, tag = "8")]
     pub marks: Option<Marks>,
     /// A group's `version` plus this is the `read_time` that shows its state.
@@ -135,6 +135,13 @@ pub struct Marks {
     /// The `start_message` of the next request. It is empty after the last mark.
     #[prost(bytes = "vec", tag = "2")]
     pub next: Vec<u8>,
+}
+
+impl Marks {
+    /// What a group tells its own node in place of a page that no client may see. No other page is empty and has a `next`.
+    pub fn withheld() -> Marks {
+        Marks { marks: Vec::new(), next: vec![u8::MAX; 17] }
+    }
 }
 
 /// A group that has entities.

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use quorate_protocol::{Quorum, Saved};
-use quorate_storage::{Error, KeptStore, Options, Restored, Store};
+use quorate_storage::{DiskSpace, Error, KeptStore, Options, Restored, Store};
 use quorate_worker::Pool;
 use tokio::task::block_in_place;
 
@@ -15,6 +15,8 @@ use crate::{Config, Waiting};
 /// Opening a store writes what its log holds into tables, and a node that comes back only to fill
 /// the disk again at once would disturb the others each time.
 const ROOM: u64 = 32 << 20;
+/// A node whose disk is full gives up its old log until this much is free, which is enough for its largest checkpoint.
+const AMPLE_ROOM: u64 = 512 << 20;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 fn options(config: &Config) -> Options {
@@ -83,6 +85,7 @@ fn check_owner(config: &Config) -> Result<(), Error> {
 pub async fn outwait_disk(data: &Path, why: &str, waiting: &Waiting) -> bool {
     let status = if Error::Io(why.into()).is_full_disk() {
         tracing::error!(why, "the disk is full; this node will start when there is room");
+        block_in_place(|| make_room(data));
         "its disk is full, and it will start when there is room"
     } else if why.contains("Input/output error") {
         tracing::error!(why, "the disk fails; this node will start when it works again");
@@ -140,8 +143,10 @@ pub async fn wait_for_room(dir: &Path) {
     let mut has_advised = false;
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
-        if block_in_place(|| probe(dir)).is_ok() {
-            return;
+        match block_in_place(|| probe(dir)) {
+            Ok(()) => return,
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => block_in_place(|| make_room(dir)),
+            Err(_) => {}
         }
         if !std::mem::replace(&mut has_advised, true) {
             for KeptStore { path, bytes } in block_in_place(|| quorate_storage::kept_stores(dir)) {
@@ -156,24 +161,14 @@ pub async fn wait_for_room(dir: &Path) {
     }
 }
 
-/// The bytes of a file system.
-#[derive(Clone, Copy)]
-pub struct Space {
-    /// Those that a node may still use.
-    pub free: u64,
-    /// All of them.
-    pub size: u64,
-}
-
-pub(crate) fn space(dir: &Path) -> io::Result<Space> {
-    let found = rustix::fs::statvfs(dir)?;
-    let bytes = |blocks: u64| blocks.saturating_mul(found.f_frsize);
-    Ok(Space { free: bytes(found.f_bavail), size: bytes(found.f_blocks) })
+fn make_room(dir: &Path) {
+    let lacking = DiskSpace::of(dir).map_or(0, |disk| AMPLE_ROOM.saturating_sub(disk.free));
+    quorate_turn::chores::note("deleting the old log", quorate_storage::trim_old_logs(dir, lacking));
 }
 
 fn probe(dir: &Path) -> io::Result<()> {
     std::fs::create_dir_all(dir)?;
-    if space(dir)?.free < ROOM {
+    if DiskSpace::of(dir)?.free < ROOM {
         return Err(io::ErrorKind::StorageFull.into());
     }
     // The folder may be a user's, so the file has no name.

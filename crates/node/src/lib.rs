@@ -42,7 +42,7 @@ pub use quorate_turn::memory::available_mib;
 
 pub use backup::{BackupOrder, BackupStatus, Backups, IN_DOUBT, RunningBackup};
 pub use config::{ClientSecurity, ClusterConfig, Config, ConfigError, Founder};
-pub use disk::{Space, has_any_store, outwait_disk, restore_store};
+pub use disk::{has_any_store, outwait_disk, restore_store};
 pub use error::{Refused, Standby, StartError, Waiting};
 pub use membership::{
     Created, ExpiryChange, ExpiryStatus, Membership, Provenance, Upgrade, Versions, await_vacancy,

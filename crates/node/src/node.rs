@@ -367,9 +367,9 @@ impl Node {
     }
 
     /// The space of the data folder's file system, if there is one.
-    pub async fn disk_space(&self) -> Option<disk::Space> {
+    pub async fn disk_space(&self) -> Option<quorate_storage::DiskSpace> {
         let data = self.config.data.clone();
-        tokio::task::spawn_blocking(move || disk::space(&data)).await.ok()?.ok()
+        tokio::task::spawn_blocking(move || quorate_storage::DiskSpace::of(&data)).await.ok()?.ok()
     }
 
     /// Fails `/readyz` while it serves as usual, so that a load balancer stops sending connections before the node stops.

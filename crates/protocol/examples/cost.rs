@@ -65,6 +65,7 @@ impl Disk for Heads {
             digests_before: vec![Digest::default(); advance.entries.len()],
             outcomes: outcomes.collect(),
             is_damaged: false,
+            undo: quorate_protocol::Undo::Kept(0),
         })
     }
 

@@ -80,7 +80,12 @@ fn fetch_one<D: Disk>(
             is_doubtful
                 .set(!disk.unconfirmed_entries(item.group, item.after, &mut |it| add(&mut entries, it))?);
         }
-        let is_partial = item.after.0 + (entries.len() as u64) < applied.0;
+        let last = Slot(item.after.0 + entries.len() as u64);
+        let is_partial = last < applied;
+        let testimony = match testimony {
+            Some(it) if is_partial && !entries.is_empty() => recall(disk, item.group, it, last)?,
+            _ => testimony,
+        };
         Ok((!entries.is_empty()).then_some(Fetched::Entries {
             promise,
             after: item.after,
@@ -134,6 +139,22 @@ fn fetch_one<D: Disk>(
             None => Ok(Fetched::Nothing),
         },
     }
+}
+
+/// What is true of an earlier slot of the copy that has this testimony, if the log still has its digest. A choice of an operator's
+/// says nothing of the slots before its own.
+fn recall<D: Disk>(
+    disk: &D,
+    group: GroupId,
+    present: Testimony,
+    slot: Slot,
+) -> Result<Option<Testimony>, D::Error> {
+    if !present.choice.is_before(slot.next()) {
+        return Ok(None);
+    }
+    // A state that has been installed meanwhile has no digests of earlier slots.
+    let confirmed = present.confirmed.min(slot);
+    Ok(disk.digest(group, slot)?.map(|digest| Testimony { slot, digest, confirmed, ..present }))
 }
 
 /// The answer of a replica that has nothing to send. If it knows that later slots are decided, it says so, with the

@@ -14,7 +14,7 @@ use crate::rules::Rule;
 use crate::{
     AcceptorState, Advance, Advanced, Basis, Digest, Disk, Effort, Entry, FetchItem, Fetched, Forecast,
     GroupId, Head, History, Instant, Items, ListGroups, Need, NodeId, Outlook, Page, Provenance, Recheck,
-    Shard, ShardMessage, Slot, SlotDigest, Stored, Tenant, TxnId,
+    Shard, ShardMessage, Slot, SlotDigest, Stored, Tenant, TxnId, Undo,
 };
 
 /// A reply to a fetch, or a page of a list of groups, ends with the item that takes it past this many bytes.
@@ -174,8 +174,8 @@ pub(crate) struct Written {
 /// What a job has done to a group's rows.
 #[derive(Clone, Debug)]
 pub(crate) enum Change {
-    /// It has applied some entries, or none if the next one needs a long apply.
-    Applied { head: Head, digest: Digest, digests_before: Vec<Digest>, outcomes: Vec<(TxnId, Option<Bytes>)> },
+    /// It has applied some entries, or none if the next one needs a long apply, or more room.
+    Applied { head: Head, digest: Digest, digests_before: Vec<Digest>, outcomes: Vec<(TxnId, Option<Bytes>)>, undo: Undo },
     /// It has moved the head of a damaged group past the entries with these transactions.
     Passed { head: Head, txns: Vec<TxnId> },
     /// It has changed nothing, and says what some entries would do.
@@ -188,12 +188,12 @@ pub(crate) enum Change {
 
 impl Written {
     fn applied(advance: &Advance, advanced: Advanced) -> Written {
-        let Advanced { head, digest, digests_before, outcomes, is_damaged } = advanced;
+        let Advanced { head, digest, digests_before, outcomes, is_damaged, undo } = advanced;
         let ids = advance.entries.iter().flat_map(|entry| entry.txns.iter()).map(|txn| txn.id);
         let change = if is_damaged && !Rule::DamagedCopyDecidesNothing.is_off() {
             Change::Passed { head, txns: ids.take(outcomes.len()).collect() }
         } else {
-            Change::Applied { head, digest, digests_before, outcomes: ids.zip(outcomes).collect() }
+            Change::Applied { head, digest, digests_before, outcomes: ids.zip(outcomes).collect(), undo }
         };
         Written { group: advance.group, change }
     }

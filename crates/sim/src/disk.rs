@@ -306,6 +306,8 @@ pub struct Drive {
     pub pages_installed: u64,
     /// The next entry with a transaction is executed wrongly, in this way.
     pub next_mistake: Option<Mistake>,
+    /// If the disk is short of room, for how many expensive entries it can keep what undoes them.
+    pub room: Option<usize>,
     /// The group whose recheck has just made that mistake.
     pub misrechecked: Option<GroupId>,
     /// The copies that were kept aside, by group.
@@ -500,18 +502,28 @@ impl Disk for Lent<'_> {
             *head,
             "disk: the entries do not lead to the head"
         );
-        let mut outcomes = Vec::new();
+        let (mut outcomes, mut undo) = (Vec::new(), quorate_protocol::Undo::Kept(0));
         if let Some(first) = taken.first() {
             let mistake = drive.next_mistake.take_if(|_| !first.txns.is_empty() && !is_damaged);
             let head = taken.iter().fold(before, Head::after);
             let (log_digest, old) =
                 drive.visible.groups.get(group).map_or((0, 0), |it| (it.log_digest, it.mistake));
             let digest = digest_of(taken.iter().fold(log_digest, chain), mistake.unwrap_or(old));
+            let confirmed = advance.confirmed_with(head.applied, digest);
+            if let Some(room) = drive.room.filter(|_| quick == 0 && !is_damaged && confirmed < head.applied) {
+                if room == 0 {
+                    let (head, before) = stored(&drive).unwrap_or_default();
+                    let (digests_before, undo) = (Vec::new(), quorate_protocol::Undo::NoRoom(digest));
+                    return Ok(Advanced { head, digest: before, digests_before, outcomes, is_damaged, undo });
+                }
+                assert!(head.applied.since(confirmed) <= room as u64, "disk: it has no room to undo so much");
+                undo = quorate_protocol::Undo::Kept(8 << 20);
+            }
             let taken = Advance {
                 group: *group,
                 entries: taken.to_vec(),
                 head,
-                confirmed: advance.confirmed_with(head.applied, digest),
+                confirmed,
                 forecasts: Vec::new(),
                 attested: None,
             };
@@ -523,9 +535,9 @@ impl Disk for Lent<'_> {
         if is_damaged {
             // The checks fail if either of these is believed.
             let outcomes = vec![Some(Bytes::new()); outcomes.len()];
-            return Ok(Advanced { head, digest: Digest([u8::MAX; 8]), digests_before, outcomes, is_damaged });
+            return Ok(Advanced { head, digest: Digest([u8::MAX; 8]), digests_before, outcomes, is_damaged, undo });
         }
-        Ok(Advanced { head, digest, digests_before, outcomes, is_damaged })
+        Ok(Advanced { head, digest, digests_before, outcomes, is_damaged, undo })
     }
 
     fn forecast(&self, outlook: &Outlook) -> Result<Vec<Forecast>, Infallible> {

@@ -28,6 +28,7 @@ use crate::engine::reader::{Reach, Tables};
 use crate::engine::row_cache::Following;
 use crate::engine::settings;
 use crate::group::record::GroupRecord;
+use crate::group::undo;
 use crate::memory::change_set::{ChangeSet, GroupChanges, Part, ShardChanges, in_turn};
 use crate::memory::changed_rows::ChangedRows;
 use crate::memory::metadata::{Metadata, SavedMetadata};
@@ -151,6 +152,9 @@ fn write(parts: &Parts, saved_metadata: &mut SavedMetadata, slack: &dyn Fn() -> 
     for mut memory in parts.memories() {
         (memory.frozen, replaced) = (None, Some(std::mem::replace(&mut memory.tables, tables.clone())));
     }
+    let has_steps = |changes: &GroupChanges| changes.record.as_ref().is_some_and(undo::may_have_steps);
+    let all = shards.iter().flat_map(|(_, changes)| &changes.groups);
+    all.filter(|(_, changes)| has_steps(changes)).for_each(|(&group, _)| parts.suspects.add(group));
     let pinned = Vec::from_iter(groups.flat_map(|changes| &changes.rows).filter_map(|rows| rows.pinned()));
     drop(frozen);
     parts.usage.note_written();

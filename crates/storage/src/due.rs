@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use quorate_entity::HEAD_ROW;
-use quorate_entity::due::{Finding, List, entry_for};
+use quorate_entity::due::{Finding, List, entry_for, is_for_expiry};
 use quorate_protocol::{GroupId, Shard};
 
 use crate::engine::layout;
@@ -119,7 +119,7 @@ impl Store {
     }
 
     /// Replaces an entry by what a `look` at its group finds, and returns whether that is work. A group that has work, cannot be read
-    /// or lacks its indexes is entered again for the second `retry`. It may wait for the disk.
+    /// or lacks an index for expiry is entered again for the second `retry`. It may wait for the disk.
     pub fn review(&self, due: Due, retry: u64, look: impl FnOnce(&View) -> Result<Finding>) -> Result<bool> {
         let (parts, Due { list, group, .. }) = (&*self.parts, due);
         parts.usage.wait_for_room(Class::Heavy, &parts.engine)?;
@@ -130,7 +130,7 @@ impl Store {
                 let view = view.unless_damaged()?;
                 if list == List::Expiry
                     && catalog.has_expiry()
-                    && quorate_entity::upkeep(&view, &catalog, None)?.is_some()
+                    && quorate_entity::awaits_upkeep(&view, &catalog, is_for_expiry)?
                 {
                     parts.indexer.want(parts, group, None);
                     return Ok(Finding::Later(retry));

@@ -371,6 +371,24 @@ fn kept_by_number(dir: &Path) -> Vec<(u64, PathBuf)> {
     kept
 }
 
+/// Frees about so many bytes for a store that cannot run for want of room, by deleting its old log, which no restart needs. It goes on
+/// with [`trim_kept_logs`] if that is too little.
+pub fn trim_old_logs(dir: &Path, bytes: u64) -> Result<()> {
+    let own = if Folder(dir.into()).has_store()? { segments::delete_old(&dir.join(STATE), bytes)? } else { 0 };
+    trim_kept_logs(dir, bytes.saturating_sub(own))
+}
+
+/// Frees about so many bytes by deleting the old logs of the stores that are set aside, and not preserved. Their tables stay, and so
+/// does all that they have logged since their last checkpoints.
+pub fn trim_kept_logs(dir: &Path, mut bytes: u64) -> Result<()> {
+    for KeptStore { path, .. } in kept_stores(dir) {
+        if !path.join(PRESERVED).exists() && !path.is_symlink() {
+            bytes = bytes.saturating_sub(segments::delete_old(&path, bytes)?);
+        }
+    }
+    Ok(())
+}
+
 /// Exempts the stores that are set aside now from [`delete_kept_stores`], and leaves the reason in each.
 pub fn preserve_kept_stores(dir: &Path, why: &str) -> Result<()> {
     for KeptStore { path: kept, .. } in kept_stores(dir) {

@@ -8,7 +8,7 @@ use quorate_protocol::{GroupId, Shard};
 use rustc_hash::FxHashSet;
 
 use crate::Store;
-use crate::maintenance::{KEPT_IF_NEEDED_FOR, LEAST_LOG_BYTES};
+use crate::maintenance::KEPT_IF_NEEDED_FOR;
 use crate::memory::Memory;
 
 impl Store {
@@ -49,11 +49,7 @@ impl Store {
 
     /// The bytes of the log that give way as the data grows. It never waits for the disk.
     pub fn spare_log_bytes(&self) -> u64 {
-        self.parts
-            .log
-            .segments
-            .bytes()
-            .saturating_sub(LEAST_LOG_BYTES + self.parts.replayed_bytes.load(Relaxed))
+        crate::room::spare_log_bytes(&self.parts)
     }
 
     /// Why the log keeps deleted data for longer than [`Store::erase_within`] allows, if it does. It never blocks.

@@ -3,7 +3,7 @@
 //! Each write of a group's [rows for those](quorate_entity::GlobalKey) makes the same change to its shard's [listed keys](crate::listed).
 //! Those keys do not answer for a group that is **pending**, and a query searches such a group itself. A group becomes pending when
 //! entities of an indexed kind change, or when its rows are replaced. It stays so until the indexer has seen that its state is confirmed,
-//! its indexes are complete, and their keys are listed.
+//! those of its indexes are complete that a query may use, and their keys are listed.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
@@ -77,6 +77,13 @@ impl Memory {
     }
 }
 
+/// The new indexes that no query uses yet. Before any does, the indexer will [`relist`] every group `from` that one on.
+#[derive(Default)]
+pub struct Unbuilt {
+    pub indexes: BTreeSet<Index>,
+    pub from: GroupId,
+}
+
 /// The indexer's way through the pending groups.
 #[derive(Default)]
 pub struct Pass {
@@ -86,7 +93,7 @@ pub struct Pass {
 
 impl Pass {
     /// A bounded amount of work. Returns whether the pass goes on.
-    pub fn step(&mut self, parts: &Parts, catalog: &Catalog) -> Result<bool> {
+    pub fn step(&mut self, parts: &Parts, catalog: &Catalog, unbuilt: &Unbuilt) -> Result<bool> {
         if self.left.is_empty() && self.began.is_none_or(|it| it.elapsed() >= PASS_EVERY) {
             self.began = Some(Instant::now());
             for mut memory in parts.memories() {
@@ -98,7 +105,7 @@ impl Pass {
         }
         for _ in 0..GROUPS_PER_STEP {
             let Some(group) = self.left.pop_front() else { break };
-            if review(parts, catalog, group)? {
+            if review(parts, catalog, group, unbuilt)? {
                 self.left.push_back(group);
             }
         }
@@ -109,11 +116,11 @@ impl Pass {
 /// Has a group's keys listed anew, as for an index that is new.
 pub fn relist(parts: &Parts, catalog: &Catalog, group: GroupId) -> Result<()> {
     parts.memory_of(group).note_global(group, None);
-    review(parts, catalog, group).map(drop)
+    review(parts, catalog, group, &Unbuilt::default()).map(drop)
 }
 
 /// Takes one step towards a group being no longer pending. Returns whether another should follow soon.
-fn review(parts: &Parts, catalog: &Catalog, group: GroupId) -> Result<bool> {
+fn review(parts: &Parts, catalog: &Catalog, group: GroupId, unbuilt: &Unbuilt) -> Result<bool> {
     let peek = |memory: &mut Memory| match memory.metadata.pending.get(&group) {
         Some(Some(_)) if !parts.usage.has_room(Class::Heavy) => Err(Error::WouldBlock),
         pending => Ok(pending.cloned()),
@@ -130,7 +137,9 @@ fn review(parts: &Parts, catalog: &Catalog, group: GroupId) -> Result<bool> {
             .transpose()?
             .unwrap_or_default();
         let next = rows.get(KEYS_PER_STEP).is_some().then(|| rows.pop()).flatten();
-        let is_built = next.is_none() && quorate_entity::upkeep(&view, catalog, None)?.is_none();
+        let matters =
+            |index: &Index| index.is_global() && (group < unbuilt.from || !unbuilt.indexes.contains(index));
+        let is_built = next.is_none() && !quorate_entity::awaits_upkeep(&view, catalog, matters)?;
         if !is_built {
             parts.indexer.want(parts, group, None);
         }

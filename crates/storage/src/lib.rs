@@ -36,6 +36,7 @@ mod parts;
 mod past;
 mod replay;
 mod restore;
+mod room;
 mod store;
 mod strays;
 mod transfer;
@@ -53,7 +54,7 @@ pub use engine::reader::Reach;
 pub use error::{Error, Result};
 pub use folder::{
     KeptStore, NOWHERE, check_store, check_user, delete_kept_stores, kept_stores, preserve_kept_stores,
-    read_label, set_aside, store_folder, unprivileged_owner, write_label,
+    read_label, set_aside, store_folder, trim_kept_logs, trim_old_logs, unprivileged_owner, write_label,
 };
 pub use global::Unlisted;
 pub use group::view::{Checksum, View};
@@ -61,6 +62,7 @@ pub use limits::Options;
 pub use past::{Milestone, Replay, log_digest_after};
 pub use quorate_bad_blocks::DiskCheck;
 pub use restore::{IDENTITY, RESTORED, RUN, Restored, restore};
+pub use room::DiskSpace;
 pub use store::Store;
 pub use transfer::{Founded, rewrite_page, validate_page};
 pub use version::marked_version;

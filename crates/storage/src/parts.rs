@@ -20,6 +20,7 @@ use crate::group::forecast::Held;
 use crate::limits::Limits;
 use crate::maintenance::Alarm;
 use crate::maintenance::indexer::Indexer;
+use crate::maintenance::leftovers::Suspects;
 use crate::maintenance::sweep::SweepState;
 use crate::memory::Memory;
 use crate::memory::metadata::SavedMetadata;
@@ -72,7 +73,7 @@ pub struct Parts {
     pub most_unmerged: AtomicU64,
     pub retired: Mutex<Retired>,
     /// Shards whose space has yet to be freed. Each comes with the sequence number of the first tables that lack it. After a
-    /// crash, ordinary compaction or the sweep gets to them.
+    /// restart, the sweep finds them in the tables.
     pub forgotten: Mutex<BTreeMap<Shard, u64>>,
     /// The groups whose marks of damage have been taken back since the last durable checkpoint, and which a crash would
     /// bring back. Each comes with the number of cuts that there had been by then.
@@ -83,6 +84,7 @@ pub struct Parts {
     pub retraced_log_age_s: AtomicU64,
     /// Whether the disk is so full that space matters more than history.
     pub is_short_of_room: AtomicBool,
+    pub room: crate::room::Account,
     /// The time within which deleted data must leave the files.
     pub erase_within: Mutex<Duration>,
     pub moments: Mutex<Moments>,
@@ -93,6 +95,7 @@ pub struct Parts {
     /// Whether all peers read pages that are compressed with zstd.
     pub sends_zstd: AtomicBool,
     pub indexer: Indexer,
+    pub suspects: Suspects,
     /// Wakes the maintenance thread.
     pub maintenance: Alarm,
     pub scrubber: ScrubberState,
@@ -143,6 +146,7 @@ impl Parts {
             backup_needs_log_from: Mutex::default(),
             retraced_log_age_s: AtomicU64::default(),
             is_short_of_room: AtomicBool::default(),
+            room: Default::default(),
             erase_within: Mutex::new(ERASE_WITHIN),
             bases: Mutex::default(),
             moments: Mutex::new(Moments::new(Duration::ZERO)),
@@ -150,6 +154,7 @@ impl Parts {
             exports: Exports::default(),
             sends_zstd: AtomicBool::default(),
             indexer: Indexer::default(),
+            suspects: Suspects::default(),
             maintenance: Alarm::default(),
             scrubber: ScrubberState::default(),
             sweep: SweepState::default(),

@@ -268,9 +268,9 @@ impl Store {
         *self.parts.partitions[partition.index()].is_log_needed.lock() = Some(is_needed);
     }
 
-    /// Says that commits are refused once less than this is free. The conversion of an older store then leaves more than that.
+    /// Says that commits are refused once less than this is free. Whatever else grows the store then leaves more than that.
     pub fn set_reserve(&self, bytes: u64) {
-        self.parts.sweep.reserve_bytes.store(bytes, SeqCst);
+        self.parts.room.set_reserve(bytes);
     }
 
     /// Says whether the disk is nearly full. The store then keeps earlier states only for moments, and hurries to free what is deleted.

@@ -1,6 +1,6 @@
 //! Takes the keys that no row stands for out of the [indexes over all groups](crate::global).
 //!
-//! An install finds the old state's keys by reading its rows. A damaged copy's rows cannot be read, so its group gets a **note** among
+//! An install finds the old state's keys by reading its rows. A damaged copy's rows cannot be read, and a large one's would not fit in memory, so its group gets a **note** among
 //! the shard's [listed keys](crate::listed) instead. The indexer then goes through all of the shard's keys, and deletes those of the noted
 //! groups that their rows lack. See journal/bugs/bug-6770-an-index-keeps-the-keys-of-a-damaged-copy.md.
 

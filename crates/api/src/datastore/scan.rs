@@ -87,7 +87,8 @@ impl Call<'_> {
             let reply =
                 self.read_group(receiver, time.map_or(Consistency::Current, Consistency::At), read).await?;
             let marks = Marks::decode(&reply.body[..]).ok().filter(|_| reply.is_sound());
-            response.marks = Some(marks.ok_or_else(|| corrupt(quorate_entity::Corrupt("a page of marks")))?);
+            let marks = marks.ok_or_else(|| corrupt(quorate_entity::Corrupt("a page of marks")))?;
+            response.marks = Some(marks).filter(|marks| *marks != Marks::withheld());
         }
         Ok(Message::of(&response))
     }

@@ -8,8 +8,8 @@ mod expiry;
 
 use std::time::Duration;
 
-pub use expiry::{Expired, Policies, Policy};
-pub(crate) use expiry::{expiry_row, is_for_expiry};
+pub(crate) use expiry::expiry_row;
+pub use expiry::{Expired, Policies, Policy, is_for_expiry};
 use quorate_protocol::GroupId;
 
 use crate::head::HeadVersion;

@@ -22,7 +22,7 @@ pub use project::{IndexMessage, IndexedProperty, ProjectIndex, ProjectIndexes};
 pub use row::{Row, follows, revise};
 use serde::{Deserialize, Serialize};
 pub use unread::UnreadIndexes;
-pub use upkeep::{carry_indexes, enlist_kind, upkeep};
+pub use upkeep::{awaits_upkeep, carry_indexes, enlist_kind, has_dropped_index, upkeep, upkeep_within};
 
 /// An order in which the entities of one kind are kept.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

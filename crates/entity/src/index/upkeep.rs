@@ -2,13 +2,13 @@
 
 use std::ops::ControlFlow;
 
-use super::{Catalog, GroupIndex, Index, Profile, State, has_room_for, row};
+use super::{Catalog, GroupIndex, Index, Profile, State, has_room_for, needs_upkeep, row};
 use crate::head::{Head, HeadSummary};
 use crate::ordered::Edge;
 use crate::rows::{continue_if, memory_of_change, try_scan};
 use crate::short_bytes::ShortBytes;
 use crate::stored::Stored;
-use crate::{Changes, Rows, layout, root_of};
+use crate::{Changes, Corrupt, Rows, layout, root_of};
 
 /// One step looks at about this many rows, and at about this many bytes of entities.
 const STEP_ROWS: usize = 256;
@@ -22,28 +22,66 @@ pub fn upkeep<R: Rows>(
     catalog: &Catalog,
     wanted: Option<&Index>,
 ) -> Result<Option<Changes>, R::Error> {
+    upkeep_within(rows, catalog, wanted, |_| true)
+}
+
+/// The same, but it builds only the indexes that it `may_build`, and writes nothing for the sake of the others. Dropped indexes
+/// come first, since they make room.
+pub fn upkeep_within<R: Rows>(
+    rows: &R,
+    catalog: &Catalog,
+    wanted: Option<&Index>,
+    may_build: impl Fn(&Index) -> bool,
+) -> Result<Option<Changes>, R::Error> {
     let Some(mut head) = Head::load(rows)? else { return Ok(None) };
     let before = head.encode();
     enlist(rows, &mut head.indexes, catalog, wanted)?;
 
     let mut changes = Changes::new();
-    for place in 0..head.indexes.len() {
-        let held = &mut head.indexes[place];
-        match (&held.state, held.state.kept()) {
-            (_, Some((Some(next), profile))) => build(rows, next.into(), profile, held, &mut changes)?,
-            (State::Clearing { next, .. }, _) => match clear(rows, held.number, next, &mut changes)? {
-                Some(next) => held.state = State::Clearing { next, unfit: false },
-                None => drop(head.indexes.remove(place)),
-            },
-            _ => continue,
+    let is_next = |held: &GroupIndex| held.state.ready().is_none() && may_build(&held.index);
+    let dropped = head.indexes.iter().position(GroupIndex::is_dropped);
+    match dropped.or_else(|| head.indexes.iter().position(is_next)) {
+        Some(place) => {
+            let held = &mut head.indexes[place];
+            if let State::Clearing { next, .. } = &held.state {
+                match clear(rows, held.number, next, &mut changes)? {
+                    Some(next) => held.state = State::Clearing { next, unfit: false },
+                    None => drop(head.indexes.remove(place)),
+                }
+            } else if let Some((Some(next), profile)) = held.state.kept() {
+                build(rows, next.into(), profile, held, &mut changes)?;
+            }
         }
-        break;
+        None if needs_upkeep(&head.indexes) => return Ok(None),
+        None => {}
     }
     let after = head.encode();
     Ok((after != before).then(|| {
         changes.insert(layout::HEAD.to_vec(), Some(after));
         changes
     }))
+}
+
+/// Whether [`upkeep`] has yet to build or to delete any index that `matters`. It makes no rows to find that out.
+pub fn awaits_upkeep<R: Rows>(
+    rows: &R,
+    catalog: &Catalog,
+    matters: impl Fn(&Index) -> bool,
+) -> Result<bool, R::Error> {
+    let mut indexes = HeadSummary::load(rows)?.indexes;
+    enlist(rows, &mut indexes, catalog, None)?;
+    Ok(indexes.iter().any(|held| held.state.ready().is_none() && matters(&held.index)))
+}
+
+/// Whether the group with this value in its head's row may have rows of an index that writes no longer maintain.
+pub fn has_dropped_index(head: &[u8]) -> Result<bool, Corrupt> {
+    Ok(HeadSummary::decode(head)?.indexes.iter().any(GroupIndex::is_dropped))
+}
+
+impl GroupIndex {
+    fn is_dropped(&self) -> bool {
+        matches!(self.state, State::Clearing { .. })
+    }
 }
 
 /// The changes that give another state of a group the complete indexes that it has `now`. That state has the index rows of `now`
@@ -88,7 +126,7 @@ fn enlist<R: Rows>(
     let root = if catalog.of_projects.is_empty() { None } else { root_of(rows)? };
     if root.is_none() && !catalog.of_projects.is_empty() {
         // Nothing tells an empty group's project. While it keeps any index of a kind, `enlist_kind` would give it no other.
-        let kept = indexes.iter_mut().filter(|held| !matches!(held.state, State::Clearing { .. }));
+        let kept = indexes.iter_mut().filter(|held| !held.is_dropped());
         kept.for_each(|held| held.state = State::DROPPED);
         return Ok(());
     }

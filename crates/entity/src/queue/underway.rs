@@ -35,8 +35,12 @@ pub(crate) fn has_ever_sent<R: Rows>(rows: &R) -> Result<bool, R::Error> {
     Ok(rows.get(&layout::mark_row(GroupId::default()))?.is_some())
 }
 
-/// An encoded page of [`Marks`].
+/// An encoded page of [`Marks`]. An erased group keeps its marks, or a stale outbox would deliver its letters again. But they name
+/// who has written to it, so it answers with [`Marks::withheld`].
 fn read_marks<R: Rows>(rows: &R, from: &[u8], meter: &Meter) -> Result<Vec<u8>, R::Error> {
+    if crate::erased_at(rows)? > 0 {
+        return Ok(Marks::withheld().encode_to_vec());
+    }
     let range = ShortBytes::join(&[&[layout::MARK], from])..ShortBytes::join(&[&[layout::MARK + 1]]);
     let mut page = Marks::default();
     try_scan_metered(rows, &range, false, meter, |row, mark| {

@@ -20,6 +20,7 @@ mod gossip;
 mod home;
 mod join;
 mod kept_stores;
+mod leftovers;
 mod mover;
 mod newcomer;
 mod offsets;
@@ -144,6 +145,7 @@ impl Membership {
         tokio::spawn(membership.clone().keep_noting_salvages());
         tokio::spawn(membership.clone().keep_versions_rising());
         tokio::spawn(membership.clone().keep_doing_what_is_due());
+        tokio::spawn(membership.clone().keep_confirming_quiet_groups());
         tokio::spawn(membership.clone().await_first_service());
         tokio::spawn(membership.clone().settle_presumption());
         tokio::spawn(membership.clone().gossip());

@@ -8,15 +8,17 @@ use std::time::{Duration, Instant};
 use quorate_cluster::{DiskUse, Fullness};
 use quorate_entity::Mutation;
 use quorate_protocol::NodeId;
+use quorate_storage::DiskSpace;
 use quorate_turn::chores;
 use tokio::task::{JoinSet, spawn_blocking};
 
 use super::Membership;
-use crate::disk;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// Weighing the store looks at each of its files.
 const WEIGH_EVERY: Duration = Duration::from_secs(5);
+/// While room is short, a store that has been set aside gives up this much of its old log with each look.
+const TRIMMED_AT_ONCE: u64 = 128 << 20;
 const MAP_CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// When the store was last weighed, and what its files took then.
@@ -74,7 +76,7 @@ impl Membership {
     async fn measure(&self, before: Fullness, weight: &mut Option<Weight>) -> Option<Fullness> {
         let (node, known) = (self.node.clone(), weight.filter(|(at, ..)| at.elapsed() < WEIGH_EVERY));
         let measuring = spawn_blocking(move || {
-            let (free, percent) = (disk::space(&node.config.data).ok()?, node.config.disk_reserve_percent);
+            let (free, percent) = (DiskSpace::of(&node.config.data).ok()?, node.config.disk_reserve_percent);
             // No limit is near, whatever part of the rest is the store's.
             if free.free > free.size / 3 * 2 {
                 node.store.set_reserve(0);
@@ -87,9 +89,13 @@ impl Membership {
             // Bug 5880. What compactions take for a moment is no data. Counting it looks at every table.
             if after > before || after >= Fullness::Short {
                 let passing = node.store.passing_bytes();
-                let free = disk.free.max(disk::space(&node.config.data).ok()?.free) + passing;
+                let free = disk.free.max(DiskSpace::of(&node.config.data).ok()?.free) + passing;
                 after =
                     before.after(DiskUse { own: own.saturating_sub(passing), free, ..disk }, percent as u64);
+            }
+            if after >= Fullness::Short {
+                let trimmed = quorate_storage::trim_kept_logs(&node.config.data, TRIMMED_AT_ONCE);
+                chores::note("deleting the old log of a damaged store", trimmed);
             }
             Some((after, Some(weight)))
         });

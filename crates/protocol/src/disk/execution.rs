@@ -106,4 +106,16 @@ pub struct Advanced {
     /// The group's rows are damaged, so the entries were logged and the head has moved, but nothing was
     /// executed. The digests and the outcomes mean nothing.
     pub is_damaged: bool,
+    /// What the disk has done so that the slots can be undone.
+    pub undo: Undo,
+}
+
+/// What a disk has done so that the slots of an [`Advance`] can be undone until they are confirmed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Undo {
+    /// It has kept about so many bytes. It need not count those of small steps.
+    Kept(u64),
+    /// It has applied nothing, for want of room. The first entry would lead to this digest, and needs no room if that is
+    /// [attested](Advance::attested). Only a long apply ends so.
+    NoRoom(Digest),
 }

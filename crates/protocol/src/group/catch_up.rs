@@ -422,6 +422,9 @@ impl Group {
     }
 
     pub(super) fn on_fetched(&mut self, cx: &mut Cx, peer: NodeId, fetched: Fetched) {
+        if self.own_copy().take_probed(cx, peer, &fetched) {
+            return;
+        }
         // A page that was asked for twice comes twice, and the second is not the answer to the fetch that has followed.
         if let (Fetched::Page { page, .. }, Some(transfer)) = (&fetched, &self.catch_up.transfer)
             && transfer.peer == peer
@@ -442,7 +445,8 @@ impl Group {
                 (self.catch_up.comparison, self.catch_up.hint) = (Comparison::Due, Some(peer));
             }
             Fetched::Entries { promise, after, entries, is_partial, testimony } => {
-                self.own_copy().keep_for_later(peer, testimony.filter(|_| !is_partial));
+                let is_of_last = |it: &Testimony| it.slot.since(after) == entries.len() as u64;
+                self.own_copy().keep_for_later(peer, testimony.filter(is_of_last));
                 self.catch_up.has_more_entries = is_partial && !self.catch_up.is_repairing();
                 // The nearest peer may be one that has just left a fetch unanswered.
                 if is_partial && cx.env.is_healthy(peer) {

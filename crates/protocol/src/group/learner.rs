@@ -419,7 +419,10 @@ impl Group {
         }
         if let Some(work) = self.take_page(cx) {
             cx.env.start(work);
-        } else if !self.learner.ready.is_empty() && !self.catch_up.is_repairing() {
+        } else if !self.learner.ready.is_empty()
+            && !self.catch_up.is_repairing()
+            && !self.own_copy().holds_applies(cx)
+        {
             self.apply_ready(cx);
         } else {
             return;
@@ -438,7 +441,8 @@ impl Group {
         let forecasts = self.copy.forecasts.forecasts_of(&self.learner, &entries);
         let foretold = self.copy.forecasts.attested(cx, forecasts.len(), &self.state.acceptor);
         foretold.inspect(|_| cx.env.count(Event::ConfirmedAsApplied));
-        let attested = self.attested(head.applied).or(foretold).filter(|_| may_trim);
+        let awaited = self.own_copy().attested_while_waiting(cx);
+        let attested = awaited.or(self.attested(head.applied)).or(foretold).filter(|_| may_trim);
         let advance = Advance { group: self.id, entries, head, confirmed, forecasts, attested };
         if is_long {
             cx.env.count(Event::LongApply);
@@ -458,12 +462,14 @@ impl Group {
         let outcomes = match change {
             Change::Staged => return,
             Change::Foreseen(forecasts) => return self.own_copy().on_forecasts_made(cx, forecasts),
-            Change::Applied { head, .. } if head.applied == self.applied() => {
+            Change::Applied { head, undo, .. } if head.applied == self.applied() => {
+                self.own_copy().note_undo(cx, undo);
                 return self.learner.needs_long_apply = true;
             }
-            Change::Applied { head, digest, digests_before, outcomes } => {
+            Change::Applied { head, digest, digests_before, outcomes, undo } => {
                 self.move_head(cx, head);
                 self.own_copy().note_executed(cx, digests_before, digest);
+                self.own_copy().note_undo(cx, undo);
                 outcomes
             }
             Change::Passed { head, txns } => {

@@ -385,7 +385,7 @@ impl Host {
 
     pub(super) fn on_written(&mut self, Written { group, change }: Written) {
         match &change {
-            Change::Applied { head, digest, digests_before, outcomes } if !outcomes.is_empty() => {
+            Change::Applied { head, digest, digests_before, outcomes, .. } if !outcomes.is_empty() => {
                 let is_background = self.env.backlog.admitted.contains_key(&group);
                 if !is_background {
                     let digests = digests_before.iter().skip(1).chain([digest]).rev().copied();

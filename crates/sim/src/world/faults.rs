@@ -92,6 +92,8 @@ pub enum Fault {
     Misapply(Nodes),
     /// The same, but a restart that comes before the next [`Fault::Trim`] executes it rightly.
     Glitch(Nodes),
+    /// The disks of these nodes have room to undo only so many expensive entries of a group.
+    Cramp(Nodes, u8),
     /// Each of these nodes finds a bad block among the rows of the group with that number, if it has any.
     Damage(Nodes, u8),
     /// Each of these nodes can read its damaged copy of that group again.
@@ -302,6 +304,9 @@ impl World {
                 for node in (nodes & all).iter() {
                     self.machine(node).drive.next_mistake = Some(self.random.u32(1..PASSING) | kind);
                 }
+            }
+            Fault::Cramp(nodes, room) => {
+                (nodes & all).iter().for_each(|node| self.machine(node).drive.room = Some(room.into()))
             }
             Fault::Damage(nodes, group) => {
                 let group = names::group(group);

@@ -262,6 +262,12 @@ impl Engine {
         Family::KEYED_BY_GROUP.into_iter().try_for_each(compact)
     }
 
+    /// About what the tables take for a span of groups, with all that has been deleted there.
+    pub fn bytes_in(&self, span: &Range<Vec<u8>>) -> u64 {
+        let span = [rocksdb::Range::new(&span.start, &span.end)];
+        Family::KEYED_BY_GROUP.into_iter().flat_map(|it| self.db.get_approximate_sizes_cf(self.family(it), &span)).sum()
+    }
+
     /// Compacts the keys from `first` to `last` down to the last level, which drops all that has been deleted and that no
     /// snapshot shows. It may take minutes. If it fails on a bad block, the scrubber has been told.
     pub fn compact(&self, family: Family, first: &[u8], last: &[u8], blobs: Blobs) -> Result<()> {

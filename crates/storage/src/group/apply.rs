@@ -20,7 +20,7 @@ use crate::memory::Memory;
 use crate::memory::usage::Class;
 use crate::parts::Parts;
 use crate::vote_log::record::{Applied, Logged, Position};
-use crate::{Error, Result, View};
+use crate::{Error, Result, View, room};
 
 /// Entries of more than this are not applied by a worker, whose other requests would wait for them.
 pub(super) const MAX_INLINE_BYTES: usize = 32 << 10;
@@ -58,7 +58,10 @@ pub fn apply_all(
     let decide = |advance| decide_or_mark(parts, advance, effort, During::Service);
     let (mut all, mut has_logged_entries) = (Vec::with_capacity(advances.len()), false);
     for decided in advances.iter().map(decide).collect::<Result<Vec<_>>>()? {
-        let (advanced, has_logged_entry) = decided.commit(parts, class, is_in_use)?;
+        let (advanced, has_logged_entry) = match decided {
+            Ok(decided) => decided.commit(parts, class, is_in_use)?,
+            Err(unchanged) => (unchanged, false),
+        };
         has_logged_entries |= has_logged_entry;
         all.push(advanced);
     }
@@ -100,6 +103,7 @@ pub fn replay(parts: &Parts, record: Applied, at: Position, entry: Option<Entry>
             }
             other => other,
         })?;
+    let decided = decided.expect("a replay does not ask for room");
     assert_eq!(decided.entries.len(), 1, "a long apply gets through its first entry");
     let mut differs = false;
     decided.finish(parts, Class::Heavy, true, |_, state| {
@@ -129,22 +133,51 @@ struct Decided<'a> {
 enum Attempt<'a> {
     Decided(Decided<'a>),
     /// The first of them replaces so much that the earlier rows have to be written ahead.
-    Deferred(GroupLock<'a>, Excess),
+    Deferred(GroupLock<'a>, Box<Deferred>),
 }
 
+struct Deferred {
+    excess: Excess,
+    /// The group before the entry, and its digest after it.
+    view: View,
+    digest: Digest,
+}
+
+/// The inner error is the answer for an entry that has to wait for room, or for its confirmation.
 fn decide_or_mark<'a>(
     parts: &'a Parts,
     advance: &'a Advance,
     effort: Effort,
     during: During,
-) -> Result<Decided<'a>> {
+) -> Result<std::result::Result<Decided<'a>, Advanced>> {
     mark::surviving(parts, advance.group, during, || {
+        let mut written_ahead = 0;
         loop {
             match decide(parts, advance, effort, Reach::Disk)? {
-                Attempt::Decided(decided) => return Ok(decided),
-                Attempt::Deferred(lock, excess) => {
+                Attempt::Decided(mut decided) => {
+                    decided.packed.undo_bytes += written_ahead;
+                    if effort == Effort::Long {
+                        room::note_applied(parts, advance.group);
+                    }
+                    return Ok(Ok(decided));
+                }
+                Attempt::Deferred(lock, deferred) => {
                     drop(lock);
-                    write_ahead(parts, advance.group, excess, during)?;
+                    let Deferred { excess, view, digest } = *deferred;
+                    let before = view.record().state;
+                    let reserved = room::reserve_for_undo(parts, advance.group, || excess.bytes(&view))?;
+                    drop(view);
+                    if reserved.is_none() && during == During::Service {
+                        return Ok(Err(Advanced {
+                            head: before.head,
+                            digest: before.digest,
+                            digests_before: Vec::new(),
+                            outcomes: Vec::new(),
+                            is_damaged: false,
+                            undo: quorate_protocol::Undo::NoRoom(digest),
+                        }));
+                    }
+                    written_ahead += write_ahead(parts, advance.group, excess, during)?;
                 }
             }
         }
@@ -152,14 +185,16 @@ fn decide_or_mark<'a>(
 }
 
 /// It holds no lock while it waits for a checkpoint, which may need the group's. A replay has no checkpoints, but lacks only
-/// the pieces that were in memory together.
-fn write_ahead(parts: &Parts, group: GroupId, mut excess: Excess, during: During) -> Result<()> {
+/// the pieces that were in memory together. Returns how many bytes it has written.
+fn write_ahead(parts: &Parts, group: GroupId, mut excess: Excess, during: During) -> Result<u64> {
+    let mut bytes = 0;
     loop {
         if during == During::Service {
             parts.usage.wait_for_room(Class::Heavy, &parts.engine)?;
         }
         let (lock, view, ()) = GroupLock::acquire(parts, group, Reach::Sweep, true, |_| Ok(()))?;
-        let Some(write) = excess.next_write(&view)? else { return Ok(()) };
+        let Some(write) = excess.next_write(&view)? else { return Ok(bytes) };
+        bytes += write.edits().bytes();
         let work = lock.held_for();
         lock.commit(write, (Class::Heavy, work), false, |_, _| {})?;
     }
@@ -207,9 +242,9 @@ pub fn make_up_for(lock: GroupLock<'_>, view: &View, catalog: &Catalog, entry: E
         match execute(lock, view, &advance, Effort::Long, catalog, Window::default())? {
             Attempt::Decided(decided) => decided,
             // The caller comes back for the next piece.
-            Attempt::Deferred(lock, mut excess) => {
-                let write =
-                    GroupWrite { is_beneath_mark: true, ..excess.next_write(view)?.unwrap_or_default() };
+            Attempt::Deferred(lock, mut deferred) => {
+                let write = deferred.excess.next_write(view)?.unwrap_or_default();
+                let write = GroupWrite { is_beneath_mark: true, ..write };
                 return lock.commit(write, (Class::Heavy, Duration::ZERO), false, |_, _| {});
             }
         };
@@ -244,12 +279,14 @@ fn execute<'a>(
             true => Execution::passing_over(offered, before),
             false => Execution::of(offered, (&rows, before), catalog, effort, &mut window)?,
         };
-        let count = execution.count();
+        let (count, digest) = (execution.count(), execution.after.digest);
         match add_step(&rows, advance, Packed::of(execution, &rows, view.record())?, effort)? {
             Ok(packed) => {
                 return Ok(Attempt::Decided(Decided::new(lock, advance, packed, window, Duration::ZERO)));
             }
-            Err(excess) if count == 1 => return Ok(Attempt::Deferred(lock, excess)),
+            Err(excess) if count == 1 => {
+                return Ok(Attempt::Deferred(lock, Box::new(Deferred { excess, view: view.clone(), digest })));
+            }
             Err(_) => (offered, window) = (&offered[..count / 2], Window::default()),
         }
     }
@@ -272,9 +309,13 @@ fn add_step(
     if packed.after.head.applied <= confirmed && !undo::may_have_chunks(record) {
         return Ok(Ok(packed));
     }
+    let mut undo_bytes = 0;
     let made = seal::twice(|| match undo::record(rows, entries, confirmed, effort, keys)? {
         Undo::Kept(own, steps) if own.is_empty() => Ok(Some((None, steps))),
-        Undo::Kept(own, steps) => Ok(Some((Some(repack(record, &[&packed.write], own)?), steps))),
+        Undo::Kept(own, steps) => {
+            undo_bytes = own.values().flatten().map(|chunk| chunk.len() as u64).sum();
+            Ok(Some((Some(repack(record, &[&packed.write], own)?), steps)))
+        }
         Undo::Deferred(found) => {
             excess = Some(found);
             Ok(None)
@@ -288,6 +329,7 @@ fn add_step(
         packed.write = write;
     }
     packed.write.set_steps(steps);
+    packed.undo_bytes = undo_bytes;
     Ok(Ok(packed))
 }
 
@@ -393,6 +435,7 @@ impl<'a> Decided<'a> {
             needs_upkeep,
             digests_before,
             after: State { head, digest, is_damaged, .. },
+            undo_bytes,
         } = *packed;
         let (group, mut displaced) = (lock.group, None);
         let window = Some(window).filter(Window::is_worth_keeping);
@@ -417,7 +460,8 @@ impl<'a> Decided<'a> {
             parts.memory_of(group).note_unbuilt_index(group);
         }
         let digests_before = digests_before.into_iter().map(|(digest, _)| digest).collect();
-        Ok(Advanced { head, digest, digests_before, outcomes, is_damaged })
+        let undo = quorate_protocol::Undo::Kept(undo_bytes);
+        Ok(Advanced { head, digest, digests_before, outcomes, is_damaged, undo })
     }
 }
 

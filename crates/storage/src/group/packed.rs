@@ -22,6 +22,8 @@ pub struct Packed {
     /// As in [`Execution`].
     pub digests_before: SmallVec<[(Digest, u64); 1]>,
     pub after: State,
+    /// What the write adds in undo rows.
+    pub undo_bytes: u64,
 }
 
 impl Packed {
@@ -47,6 +49,7 @@ impl Packed {
             needs_upkeep: applied.needs_upkeep,
             digests_before,
             after,
+            undo_bytes: 0,
         }))
     }
 

@@ -12,6 +12,7 @@
 //! A commit of a few kilobytes can delete 512 MiB. So each large entity has a chunk of its own, to which its step only refers,
 //! and so have the smaller ones of a step that is full. If there are many, they are written *ahead* of the apply, in pieces that
 //! pass through memory a checkpoint at a time. That is not logged, since executing the entry again writes whichever of them are missing.
+//! If the disk has no [room](crate::room) for them, the entry is not applied until its slot is sure to be confirmed, and then needs no step.
 
 pub mod earlier;
 mod recent;
@@ -248,6 +249,19 @@ pub struct Excess {
 }
 
 impl Excess {
+    /// About how much is left to write of the values that a view has. It reads them all.
+    pub fn bytes(&self, view: &View) -> Result<u64> {
+        let (mut inline, mut ahead, mut bytes) = (self.inline.clone(), Queue::read(view)?.ahead, 0);
+        for key in self.keys.as_slice() {
+            let Some(value) = view.get(key)? else { continue };
+            match ahead > 0 && inline.needs_chunk(key, &value) {
+                true => ahead -= 1,
+                false => bytes += value.len() as u64,
+            }
+        }
+        Ok(bytes)
+    }
+
     /// The write of some more of the values. There is none once that is done, or if the state is another by now.
     pub fn next_write(&mut self, view: &View) -> Result<Option<GroupWrite>> {
         let start = self.clone();
@@ -407,9 +421,16 @@ fn report(parts: &Parts, view: &View) {
 /// Whether this very state is the confirmed one, and may have steps. A state of several pages arrives with no rows in its record.
 pub fn may_be_cleared(record: &GroupRecord, confirmed: Confirmed) -> bool {
     let State { head, digest, is_damaged, .. } = record.state;
-    confirmed == Confirmed { slot: head.applied, digest }
-        && !is_damaged
-        && (!record.steps.is_empty() || may_have_chunks(record))
+    confirmed == Confirmed { slot: head.applied, digest } && !is_damaged && may_have_steps(record)
+}
+
+pub fn may_have_steps(record: &GroupRecord) -> bool {
+    !record.steps.is_empty() || may_have_chunks(record)
+}
+
+/// Whether a group keeps any earlier values.
+pub fn has_steps(view: &View) -> Result<bool> {
+    Ok(!view.record().steps.is_empty() || may_have_chunks(view.record()) && !Queue::read(view)?.is_empty())
 }
 
 pub(super) fn may_have_chunks(record: &GroupRecord) -> bool {

@@ -4,16 +4,22 @@
 //! reason its changes are not logged: a crash sets each group's indexes back to the last checkpoint, and the entries
 //! that are replayed keep up whichever indexes they find.
 //!
-//! On the same terms, it deletes the [undo rows](undo) of confirmed groups, if they are many or are not in memory.
+//! On the same terms, it deletes the [undo rows](undo) of confirmed groups, if they are many or are not in memory. Erasure does depend
+//! on both kinds of deletion, so whatever is forgotten here is [found again](super::leftovers).
+//!
+//! Building waits while the disk lacks [room]. Dropping never does.
 
+use std::cell::Cell;
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
+use quorate_entity::due::is_for_expiry;
 use quorate_entity::{Catalog, Changes, Index};
 use quorate_protocol::{Confirmed, GroupId};
+use quorate_turn::chores;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +30,7 @@ use crate::group::write::GroupWrite;
 use crate::group::{scan, undo};
 use crate::memory::usage::Class;
 use crate::parts::Parts;
+use crate::room::{self, Purpose};
 use crate::strays::Strays;
 use crate::{Error, Result, View, checkpoint, global};
 
@@ -64,6 +71,26 @@ struct Sweep {
     next: Option<GroupId>,
     /// The declared indexes that an earlier pass has built.
     built: BTreeSet<Index>,
+    /// The first group that it has had to pass by for want of room. It then goes on to the last group once, since dropped indexes
+    /// and those for expiry make room, and comes back here.
+    #[serde(skip)]
+    passed_by: Option<GroupId>,
+    #[serde(skip)]
+    has_gone_ahead: bool,
+}
+
+impl Sweep {
+    /// The first group that it has not finished, if it is under way.
+    fn place(&self) -> Option<GroupId> {
+        self.passed_by.or(self.next)
+    }
+}
+
+/// What one step of a sweep has come to.
+struct Swept {
+    next: Option<GroupId>,
+    /// The first group that has an index to build, and no room for it.
+    lacking: Option<GroupId>,
 }
 
 impl Indexer {
@@ -83,7 +110,8 @@ impl Indexer {
             return Ok(());
         }
         let mut sweep = self.sweep.lock();
-        let anew = Sweep { next: Some(GroupId::default()), built: &sweep.built & &to_build(&catalog) };
+        let built = &sweep.built & &to_build(&catalog);
+        let anew = Sweep { next: Some(GroupId::default()), built, ..Sweep::default() };
         parts.set_node_values([
             // A replay takes up both when it comes to the second.
             (layout::PROJECT_INDEXES.to_vec(), layout::encode(&catalog.of_projects)),
@@ -100,7 +128,9 @@ impl Indexer {
     pub fn want(&self, parts: &Parts, group: GroupId, index: Option<Index>) {
         let mut wanted = self.wanted.lock();
         let request = (group, index);
-        if wanted.len() < MAX_WANTED && !wanted.contains(&request) {
+        if wanted.len() >= MAX_WANTED {
+            parts.suspects.add(group);
+        } else if !wanted.contains(&request) {
             wanted.push_back(request);
             parts.maintenance.ring();
         }
@@ -166,7 +196,7 @@ impl Indexer {
 
     /// From 0 to 1, while a sweep is under way. Ids are hashes, so they are spread evenly.
     pub fn progress(&self) -> Option<f64> {
-        self.sweep.lock().next.map(|next| u128::from_be_bytes(next.0) as f64 / u128::MAX as f64)
+        self.sweep.lock().place().map(|next| u128::from_be_bytes(next.0) as f64 / u128::MAX as f64)
     }
 
     pub fn is_built(&self, index: &Index) -> bool {
@@ -181,15 +211,25 @@ impl Indexer {
         (catalog.clone(), catalog.global_indexes_of(project, kind).filter(is_built).cloned().collect())
     }
 
+    fn unbuilt(&self) -> (Arc<Catalog>, global::Unbuilt) {
+        let (sweep, catalog) = (self.sweep.lock(), self.catalog());
+        let Some(from) = sweep.place() else { return (catalog, global::Unbuilt::default()) };
+        let named = || catalog.global_indexes().map(|it| it.1).zip(global_names(&catalog));
+        let mut indexes = BTreeSet::from_iter(named().map(|(index, _)| index.clone()));
+        named().filter(|(_, name)| sweep.built.contains(name)).for_each(|(index, _)| _ = indexes.remove(index));
+        (catalog, global::Unbuilt { indexes, from })
+    }
+
     /// A bounded amount of work. Returns whether there was any.
     pub fn step(&self, parts: &Parts) -> Result<bool> {
+        let (catalog, unbuilt) = self.unbuilt();
         let has_worked = self.make_room(parts)?
             | self.clear_undo(parts)?
             | self.strays.lock().step(parts)?
-            | self.pass.lock().step(parts, &self.catalog())?;
+            | self.pass.lock().step(parts, &catalog, &unbuilt)?;
         let request = self.wanted.lock().pop_front();
         let Some((group, index)) = request else { return Ok(self.sweep_on(parts)? || has_worked) };
-        if upkeep(parts, &self.catalog(), group, index.as_ref())? {
+        if upkeep(parts, &self.catalog(), group, index.as_ref())? == Upkeep::GoesOn {
             self.want(parts, group, index);
         }
         self.sweep_on(parts).map(|_| true)
@@ -197,24 +237,37 @@ impl Indexer {
 
     fn sweep_on(&self, parts: &Parts) -> Result<bool> {
         let (sweep, catalog) = (self.sweep.lock(), self.catalog());
-        let Some(first) = sweep.next else { return Ok(false) };
+        let Some(first) = sweep.next else { return Ok(note_wait(false)) };
+        let (passed_by, may_go_ahead) = (sweep.passed_by, !sweep.has_gone_ahead);
         let relists = global_names(&catalog).any(|name| !sweep.built.contains(&name));
         drop(sweep);
-        let next = sweep_from(parts, &catalog, first, relists)?;
+        let Swept { next, lacking } = sweep_from(parts, &catalog, first, relists, may_go_ahead)?;
+        let is_waiting = note_wait(passed_by.or(lacking).is_some()) && !may_go_ahead;
+        let (next, passed_by, is_back) = match (next, passed_by.or(lacking)) {
+            (None, Some(group)) => (Some(group), None, true),
+            (next, passed_by) => (next, passed_by.filter(|_| may_go_ahead), false),
+        };
         if next.is_none() {
             // The log may say that the indexes are built only once a crash cannot undo them.
             checkpoint::take(parts)?;
         }
         let mut sweep = self.sweep.lock();
         if Arc::ptr_eq(&catalog, &self.catalog()) {
-            sweep.next = next;
+            (sweep.next, sweep.passed_by) = (next, passed_by);
+            sweep.has_gone_ahead |= is_back;
             if next.is_none() {
                 sweep.built = to_build(&catalog);
                 parts.set_node_values([(layout::SWEEP.to_vec(), layout::encode(&*sweep))])?;
             }
         }
-        Ok(true)
+        Ok(!is_waiting)
     }
+}
+
+/// Tells `quorate status` whether the sweep lacks room, and returns that.
+fn note_wait(lacks_room: bool) -> bool {
+    let why = "the disk has no room for it, so it waits. Drop the index, delete data, grow the disk, or add nodes";
+    chores::note("building a declared index", if lacks_room { Err(why) } else { Ok(()) }).is_none()
 }
 
 /// The names under which a sweep notes the indexes over all groups.
@@ -228,27 +281,49 @@ fn to_build(catalog: &Catalog) -> BTreeSet<Index> {
     catalog.indexes.iter().cloned().chain(global_names(catalog)).collect()
 }
 
-/// Stops at the first group that needs more than one step. Returns where to go on. It `relists` the groups for a new index over all of them.
-fn sweep_from(parts: &Parts, catalog: &Catalog, first: GroupId, relists: bool) -> Result<Option<GroupId>> {
-    let mut found = Vec::new();
+/// Stops at the first group that needs more than one step, and at one that lacks room unless it `may_go_ahead`. It `relists` the
+/// groups for a new index over all of them.
+fn sweep_from(parts: &Parts, catalog: &Catalog, first: GroupId, relists: bool, may_go_ahead: bool) -> Result<Swept> {
+    let (mut found, mut lacking) = (Vec::new(), None);
     scan::scan(parts, first, layout::LAST_GROUP, &mut |group, _, _| {
         found.push(group);
         if found.len() > GROUPS_PER_STEP { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     })?;
     for &group in found.iter().take(GROUPS_PER_STEP) {
-        if upkeep(parts, catalog, group, None)? && upkeep(parts, catalog, group, None)? {
-            return Ok(Some(group));
-        }
-        if relists {
-            global::relist(parts, catalog, group)?;
+        let step = || upkeep(parts, catalog, group, None);
+        match step().and_then(|first| if first == Upkeep::GoesOn { step() } else { Ok(first) })? {
+            Upkeep::GoesOn => return Ok(Swept { next: Some(group), lacking }),
+            Upkeep::LacksRoom if may_go_ahead => lacking = lacking.or(Some(group)),
+            Upkeep::LacksRoom => return Ok(Swept { next: Some(group), lacking: Some(group) }),
+            Upkeep::Done if relists => global::relist(parts, catalog, group)?,
+            Upkeep::Done => {}
         }
     }
-    Ok(found.get(GROUPS_PER_STEP).copied())
+    Ok(Swept { next: found.get(GROUPS_PER_STEP).copied(), lacking })
 }
 
-/// One step in one group. Returns whether more may be left to do.
-fn upkeep(parts: &Parts, catalog: &Catalog, group: GroupId, wanted: Option<&Index>) -> Result<bool> {
-    revise(parts, group, |rows| quorate_entity::upkeep(rows, catalog, wanted))
+/// What is left after a step in one group.
+#[derive(PartialEq)]
+enum Upkeep {
+    Done,
+    GoesOn,
+    LacksRoom,
+}
+
+/// One step in one group. Nothing expires without its index, so that may use the reserve.
+fn upkeep(parts: &Parts, catalog: &Catalog, group: GroupId, wanted: Option<&Index>) -> Result<Upkeep> {
+    let may_grow = room::has_room(parts, Purpose::Growing);
+    let (may_keep_up, is_denied) = (may_grow || room::has_room(parts, Purpose::KeepingUp), Cell::new(false));
+    let may_build = |index: &Index| {
+        let may = if is_for_expiry(index) { may_keep_up } else { may_grow };
+        is_denied.set(is_denied.get() || !may);
+        may
+    };
+    Ok(match revise(parts, group, |rows| quorate_entity::upkeep_within(rows, catalog, wanted, may_build))? {
+        true => Upkeep::GoesOn,
+        false if is_denied.get() => Upkeep::LacksRoom,
+        false => Upkeep::Done,
+    })
 }
 
 /// Writes the changes that `change` makes of a group's rows. Returns false if it has none to make.

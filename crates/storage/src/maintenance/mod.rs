@@ -4,6 +4,7 @@
 mod conversion;
 pub mod deleter;
 pub mod indexer;
+pub mod leftovers;
 mod padding;
 mod segments;
 pub mod space;
@@ -106,6 +107,7 @@ impl Background {
             free_bytes: 0,
             hurried: Instant::now(),
             turn: padding::Turn::begin(parts.log.segments.end()),
+            search: leftovers::Search::new(),
             settings: Vec::new(),
             rounds: 0,
             opened: Instant::now(),
@@ -200,6 +202,7 @@ struct Maintenance {
     disk_bytes: u64,
     free_bytes: u64,
     turn: padding::Turn,
+    search: leftovers::Search,
     /// When a checkpoint was last asked for because room is short.
     hurried: Instant,
     /// Those that RocksDB was last given.
@@ -240,12 +243,13 @@ impl Rest {
     }
 }
 
-const TASKS: [Task; 5] = [
+const TASKS: [Task; 6] = [
     Task { name: "tidying", step: Maintenance::tidy, outlives_failure: false },
     Task { name: "preparing a segment", step: Maintenance::prepare_segment, outlives_failure: false },
     Task { name: "closing a segment", step: Maintenance::pad_log, outlives_failure: false },
     Task { name: "freeing deleted files", step: Maintenance::free_deleted, outlives_failure: true },
     Task { name: "building indexes", step: Maintenance::index, outlives_failure: false },
+    Task { name: "finding deleted data", step: Maintenance::find_leftovers, outlives_failure: false },
 ];
 
 impl Maintenance {
@@ -299,6 +303,7 @@ impl Maintenance {
             self.hurried = Instant::now();
             parts.usage.request_checkpoint();
         }
+        crate::room::report_waits(&parts);
         let is_trimming = self.trim_log()?;
         *parts.erasure_held_up.lock() = self.what_holds_erasure_up();
 

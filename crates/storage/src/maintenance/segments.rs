@@ -5,12 +5,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
-use std::{fs, io};
+use std::fs;
 
 use rustix::process::Resource;
 
 use super::{Maintenance, Rest, space};
-use crate::Result;
+use crate::{DiskSpace, Result};
 use crate::damage::mark;
 use crate::vote_log::frame::BLOCK;
 use crate::vote_log::segments::Segment;
@@ -94,15 +94,14 @@ impl Maintenance {
             self.room_for_log = 0;
             return Ok(());
         }
-        let disk = rustix::fs::statvfs(parts.engine.folder.state()).map_err(io::Error::from)?;
-        let [used, free] = [disk.f_blocks - disk.f_bfree, disk.f_bavail].map(|blocks| blocks * disk.f_frsize);
+        let DiskSpace { size, used, free } = DiskSpace::of(&parts.engine.folder.state())?;
         // Each segment is an open file.
         let files = rustix::process::getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 8;
         let room = space::room_for_log(parts.log.segments.bytes(), used, free);
         self.room_for_log = room.min(files.saturating_mul(MAX_SEGMENT_BYTES));
         self.free_bytes = free;
         // Some file systems do not say.
-        self.disk_bytes = Some(disk.f_blocks * disk.f_frsize).filter(|&bytes| bytes > 0).unwrap_or(u64::MAX);
+        self.disk_bytes = Some(size).filter(|&bytes| bytes > 0).unwrap_or(u64::MAX);
         // RocksDB would never delete the unfinished blob file of a compaction that gives up (bug 5841).
         if parts.engine.is_packed() && self.disk_bytes < u64::MAX {
             let left = space::left_by_compactions(free, || parts.engine.unlisted_bytes());

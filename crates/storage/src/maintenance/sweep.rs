@@ -7,12 +7,13 @@
 //! A pass does not rest while the store is being converted, or once a large share of its rows has been deleted. And the shards
 //! that have left the node go ahead of it.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::ops::ControlFlow;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
-use std::{fs, io};
+use std::fs;
 
 use quorate_bad_blocks::{GAVE_UP, Table, blob_files, is_unfinished_blob_file, list_tables};
-use quorate_protocol::GroupId;
+use quorate_protocol::{GroupId, Partition, Shard};
 use quorate_turn::chores;
 use serde::{Deserialize, Serialize};
 
@@ -20,8 +21,9 @@ use super::{Alarm, IDLE_ROUND, ROUND, conversion};
 use crate::damage::scrubber::now;
 use crate::engine::layout::{self, Family};
 use crate::engine::{Blobs, LAST_LEVEL};
+use crate::group::scan;
 use crate::parts::Parts;
-use crate::{Error, Result};
+use crate::{DiskSpace, Error, Result};
 
 /// A pass has about so many steps. Each also compacts level 0, so they must not be tiny.
 const STEPS: u64 = 512;
@@ -33,6 +35,8 @@ const ENTRIES_PER_DELETION: u64 = 8;
 /// However small a shard is, freeing it rewrites all that is recent, and votes' syncs wait behind that. So shards
 /// that leave one after another are freed together. journal/membership/moving-shards.md
 const RECLAIM_EVERY: Duration = Duration::from_secs(60);
+/// The estimate of what a shard takes is no finer than the tables' blocks.
+const LEAST_RECLAIMED_BYTES: u64 = 256 << 10;
 /// A conversion leaves at least this share of the disk free.
 const SPARE_SHARE: u64 = 20;
 /// A store that is nearly full copies its blob files while their garbage is over one in so many parts of their values.
@@ -50,8 +54,6 @@ pub struct SweepState {
     pub is_converting: AtomicBool,
     /// A blob cannot be read, so values stay in their blob files until it has been repaired.
     pub has_bad_blob: AtomicBool,
-    /// As in [`Store::set_reserve`](crate::Store::set_reserve).
-    pub reserve_bytes: AtomicU64,
 }
 
 /// How far the sweep has come. Times are in milliseconds of the wall clock.
@@ -143,6 +145,7 @@ fn left_by_conversion(disk_bytes: u64, table_bytes: u64, reserve_bytes: u64) -> 
 /// The thread's whole life.
 pub fn run(parts: &Parts) {
     let (mut sweeper, mut rest) = (Sweeper { parts, reclaimed: None, is_hurried: false }, Duration::ZERO);
+    chores::note("finding the shards that have left", find_forgotten(parts));
     while parts.sweep.alarm.wait_until(Instant::now() + rest) && parts.engine.check_writable().is_ok() {
         let worked = sweeper.work().or_else(|error| match error {
             // There may be room as soon as another compaction has ended, or a snapshot has gone.
@@ -154,6 +157,27 @@ pub fn run(parts: &Parts) {
             rest = chores::note("sweeping the tables", worked).unwrap_or(IDLE_ROUND).min(IDLE_ROUND);
         }
     }
+}
+
+/// Notes the shards that have no groups, and still take room. An earlier run may have ended before it had freed that.
+fn find_forgotten(parts: &Parts) -> Result<()> {
+    let tables = parts.memory(Partition(0)).tables.sequence;
+    for shard in (0..parts.format.shards).map(Shard) {
+        let ((first, last), mut is_empty) = (shard.bounds(parts.format.shards), true);
+        if parts.memory_of(first).metadata.replicas.contains_key(&shard)
+            || parts.engine.bytes_in(&layout::group_span(first, last)) < LEAST_RECLAIMED_BYTES
+        {
+            continue;
+        }
+        scan::scan(parts, first, last, &mut |_, _, _| {
+            is_empty = false;
+            ControlFlow::Break(())
+        })?;
+        if is_empty {
+            parts.forgotten.lock().entry(shard).or_insert(tables);
+        }
+    }
+    Ok(())
 }
 
 struct Sweeper<'a> {
@@ -182,10 +206,10 @@ impl Sweeper<'_> {
         }
         let files = blob_files(&engine.db).len() as u64;
         let (live, garbage) = (engine.live_blob_bytes(), engine.sizes().garbage);
-        let disk = rustix::fs::statvfs(engine.folder.state()).map_err(io::Error::from)?;
+        let disk = DiskSpace::of(&engine.folder.state())?;
         let emptied = match garbage > live / COLLECTED_PART {
             true => files
-                .min(disk.f_bavail * disk.f_frsize / COPIED_PART / (live + garbage).div_ceil(files.max(1))),
+                .min(disk.free / COPIED_PART / (live + garbage).div_ceil(files.max(1))),
             false => 0,
         };
         // A value is known to be garbage only once a compaction has brought its deletion to it.
@@ -304,11 +328,11 @@ impl Sweeper<'_> {
             return Ok(None);
         }
         // Each blob file has values from everywhere, so hardly any goes before the last value has been copied.
-        let disk = rustix::fs::statvfs(engine.folder.state()).map_err(io::Error::from)?;
-        let reserve = self.parts.sweep.reserve_bytes.load(Relaxed);
+        let disk = DiskSpace::of(&engine.folder.state())?;
+        let reserve = self.parts.room.reserve();
         let needed = engine.live_blob_bytes()
-            + left_by_conversion(disk.f_blocks * disk.f_frsize, engine.sizes().tables, reserve);
-        let lacking = needed.checked_sub(disk.f_bavail * disk.f_frsize);
+            + left_by_conversion(disk.size, engine.sizes().tables, reserve);
+        let lacking = needed.checked_sub(disk.free);
         Ok(lacking.map(|bytes| {
             format!("the store's conversion needs {} MB more free space", bytes.div_ceil(1_000_000))
         }))

@@ -76,7 +76,7 @@ struct Prepared<'a> {
     is_broken: bool,
     write: GroupWrite,
     work: Duration,
-    /// The rows of the old state whose keys are [listed](crate::global), unless reading those has failed.
+    /// The rows of the old state whose keys are [listed](crate::global), unless they are too many, or reading them has failed.
     listed: Option<Vec<Vec<u8>>>,
 }
 
@@ -95,8 +95,9 @@ fn prepare<'a>(parts: &'a Parts, group: GroupId, page: &'a Page, source: Source)
     let mut is_small = page.from.is_none() && page.next.is_none();
     let (write, is_broken) = seal::twice(|| write_of(page, &old, staging.as_ref(), &mut is_small))?;
     let is_replaced = page.next.is_none() && !old.record().state.is_damaged;
+    let old_rows = || quorate_entity::global_rows(&old, &[], MAX_ROWS_REPLACED).ok();
     let listed =
-        if is_replaced { quorate_entity::global_rows(&old, &[], usize::MAX).ok() } else { Some(Vec::new()) };
+        if is_replaced { old_rows().filter(|rows| rows.len() < MAX_ROWS_REPLACED) } else { Some(Vec::new()) };
     Ok(Prepared { work: lock.held_for(), lock, page, is_broken, write, listed })
 }
 

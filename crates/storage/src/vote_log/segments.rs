@@ -16,7 +16,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::{Advice, MemfdFlags, OFlags, fadvise, memfd_create};
@@ -50,6 +50,28 @@ pub fn is_segment(name: &str) -> bool {
     Segment::parse(name).is_some()
 }
 
+/// Deletes the old segments in a folder, oldest first, until that has freed so many bytes. Returns how many it has freed. Nothing may
+/// write that log, but its files may be open.
+pub fn delete_old(folder: &Path, wanted: u64) -> io::Result<u64> {
+    let names = fs::read_dir(folder)?.flatten().filter_map(|file| Segment::parse(file.file_name().to_str()?));
+    let mut freed = 0;
+    for (start, end, _) in BTreeSet::from_iter(names.filter(|&(_, _, is_old)| is_old)) {
+        if freed >= wanted {
+            break;
+        }
+        let path = folder.join(Segment::name(start, end, true));
+        let file = File::options().write(true).open(&path)?;
+        let about = file.metadata()?;
+        fs::remove_file(path)?;
+        // A file that has another name too may be part of a backup.
+        if about.nlink() == 1 {
+            file.set_len(0)?;
+            freed += about.blocks() * 512;
+        }
+    }
+    Ok(freed)
+}
+
 impl Segment {
     fn name(start: u64, end: u64, is_old: bool) -> String {
         format!("votes-{start:018}-{end:018}.{}", if is_old { "old" } else { "log" })
@@ -73,10 +95,11 @@ impl Segment {
         Ok(Segment { start, end, is_old, bytes, file: file.into() })
     }
 
-    /// The time since it was last written.
+    /// The time since it was last written. If the machine's date was ahead then, that counts from when this is first asked.
     pub fn age(&self) -> Duration {
         let written = self.file.metadata().and_then(|about| about.modified());
-        written.map_or(Duration::MAX, |written| written.elapsed().unwrap_or_default())
+        let redate = |_| self.file.set_modified(SystemTime::now()).map_or(Duration::MAX, |()| Duration::ZERO);
+        written.map_or(Duration::MAX, |written| written.elapsed().unwrap_or_else(redate))
     }
 
     /// Makes later reads go to the disk, and not to what the kernel remembers of it.
@@ -379,6 +402,18 @@ fn naming(path: &Path, error: io::Error) -> io::Error {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_segment_from_the_future_ages_from_now_on() {
+        let folder = tempfile::tempdir().unwrap();
+        let log = SegmentLog::open(folder.path()).unwrap();
+        log.extend_beyond(0, BLOCK).unwrap();
+        let segment = log.holding(0).unwrap();
+        segment.file.set_modified(SystemTime::now() + Duration::from_secs(86_400)).unwrap();
+        assert_eq!(segment.age(), Duration::ZERO);
+        std::thread::sleep(Duration::from_millis(20));
+        assert!(segment.age() >= Duration::from_millis(10));
+    }
 
     /// Bug 5766.
     #[test]

@@ -101,6 +101,11 @@ impl Confirmations {
         Some(Confirmed { slot, digest: testimony.digest })
     }
 
+    /// The testimony on states that this replica has yet to reach.
+    pub(super) fn ahead(&self) -> impl Iterator<Item = &(RegionId, Testimony)> {
+        self.ahead.iter()
+    }
+
     fn is_contradicted(&self) -> bool {
         self.witnesses.iter().any(|it| it.contradicted.is_some())
     }
@@ -242,6 +247,7 @@ impl OwnCopy<'_> {
         (it.ask_at, self.state.is_rechecked) = Default::default();
         it.digests_before.clear();
         self.forecasts.forget_own();
+        *self.undoing = None;
         cx.env.disputes.forget_failed_recheck(self.id);
         self.drop_held(cx);
     }
@@ -306,7 +312,7 @@ impl OwnCopy<'_> {
         }
     }
 
-    fn ask_for_testimony(&self, cx: &mut Cx) {
+    pub(super) fn ask_for_testimony(&self, cx: &mut Cx) {
         cx.env.count(Event::TestimonyAsked);
         for peer in cx.replica.peers() {
             if cx.env.is_reachable(peer) {
@@ -316,7 +322,7 @@ impl OwnCopy<'_> {
         }
     }
 
-    fn tell_all(&self, cx: &mut Cx, testimony: Testimony) {
+    pub(super) fn tell_all(&self, cx: &mut Cx, testimony: Testimony) {
         cx.env.count(Event::Testified);
         for peer in cx.replica.peers() {
             cx.env.send(peer, crate::Message::Group(self.id, GroupMessage::Testimony(testimony)));
@@ -343,9 +349,10 @@ impl OwnCopy<'_> {
 
     /// Keeps testimony until the next change of this replica's copy.
     pub fn keep_for_later(&mut self, peer: NodeId, testimony: Option<Testimony>) {
-        let ahead = &mut self.confirmations.ahead;
+        let (next, ahead) = (self.applied().next(), &mut self.confirmations.ahead);
+        // The next entry may be waiting for it.
         if let Some(item) = testimony.map(|it| (peer.region, it))
-            && ahead.len() < MAX_AHEAD
+            && ahead.len() < if item.1.slot == next { 2 * MAX_AHEAD } else { MAX_AHEAD }
             && !ahead.contains(&item)
         {
             ahead.push(item);

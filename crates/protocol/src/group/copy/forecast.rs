@@ -50,6 +50,16 @@ struct Made {
     testimony: Testimony,
 }
 
+impl Testimony {
+    /// Whether it counts towards confirming beforehand the state that a replica with this acceptor foretells as its `own`.
+    pub(super) fn attests(&self, own: &Testimony, acceptor: &AcceptorState) -> bool {
+        (self.slot, self.digest) == (own.slot, own.digest)
+            && self.installed <= acceptor.confirmed.slot
+            && self.assumed <= acceptor.confirmed.slot
+            && self.choice.is_same_as(acceptor.choice)
+    }
+}
+
 impl Forecasts {
     /// Begins again for another group, and keeps a little of its memory.
     pub fn reset(&mut self) {
@@ -90,12 +100,7 @@ impl Forecasts {
     /// Script: confirm/a_lone_forecast_keeps_what_undoes_its_slot
     pub fn attested(&self, cx: &Cx, count: usize, acceptor: &AcceptorState) -> Option<Confirmed> {
         let own = &self.made.get(count.checked_sub(1)?)?.testimony;
-        let attests = |it: &Testimony| {
-            (it.slot, it.digest) == (own.slot, own.digest)
-                && it.installed <= acceptor.confirmed.slot
-                && it.assumed <= acceptor.confirmed.slot
-                && it.choice.is_same_as(acceptor.choice)
-        };
+        let attests = |it: &Testimony| it.attests(own, acceptor);
         let peers: RegionSet = self.heard.iter().filter(|it| attests(&it.2)).map(|it| it.0).collect();
         let is_majority =
             peers.with(cx.region()).count() >= cx.quorum().majority() || Rule::OnlyAMajorityAttests.is_off();

@@ -8,12 +8,14 @@ mod confirm;
 mod forecast;
 mod held;
 mod recheck;
+mod undo;
 
 use confirm::Confirmations;
 pub(crate) use confirm::EXECUTIONS;
 use forecast::Forecasts;
 use held::Held;
 pub(super) use held::HeldOutcome;
+use undo::Undoing;
 
 use super::catch_up::CatchUp;
 use super::learner::Learner;
@@ -28,6 +30,7 @@ pub(super) struct CopyState {
     pub forecasts: Forecasts,
     pub held: Held,
     is_rechecking: bool,
+    undoing: Option<Box<Undoing>>,
     /// While a job installs a state: the choice that the state goes back to.
     pub arriving_choice: Option<Choice>,
 }
@@ -35,11 +38,11 @@ pub(super) struct CopyState {
 impl CopyState {
     /// Begins again for another group. One that has come to rest holds no answers.
     pub fn reset(&mut self) {
-        let CopyState { confirmations, forecasts, held, is_rechecking, arriving_choice } = self;
+        let CopyState { confirmations, forecasts, held, is_rechecking, undoing, arriving_choice } = self;
         confirmations.reset();
         forecasts.reset();
         held.outcomes.shrink_to(4);
-        (*is_rechecking, *arriving_choice) = (false, None);
+        (*is_rechecking, *undoing, *arriving_choice) = (false, None, None);
     }
 
     /// Whether the group stays in memory for evidence, although no answer may wait.
@@ -56,6 +59,7 @@ pub(crate) struct OwnCopy<'a> {
     forecasts: &'a mut Forecasts,
     held: &'a mut Held,
     is_rechecking: &'a mut bool,
+    undoing: &'a mut Option<Box<Undoing>>,
     arriving_choice: &'a mut Option<Choice>,
     learner: &'a Learner,
     catch_up: &'a CatchUp,
@@ -96,7 +100,7 @@ impl Group {
     pub fn own_copy(&mut self) -> OwnCopy<'_> {
         let has_clients = self.has_unanswered();
         let Group { id, state, learner, catch_up, awaited, copy, .. } = self;
-        let CopyState { confirmations, forecasts, held, is_rechecking, arriving_choice } = copy;
+        let CopyState { confirmations, forecasts, held, is_rechecking, undoing, arriving_choice } = copy;
         let (id, awaited) = (*id, *awaited);
         OwnCopy {
             id,
@@ -105,6 +109,7 @@ impl Group {
             forecasts,
             held,
             is_rechecking,
+            undoing,
             arriving_choice,
             learner,
             catch_up,

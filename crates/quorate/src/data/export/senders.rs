@@ -45,7 +45,7 @@ pub fn scans(
 /// A receiver, and one of its marks.
 type Mark = (GroupId, Vec<u8>);
 
-/// The marks of the keys' groups at this time, or at present if it is 0. A cluster before version 14 lists none.
+/// The marks of the keys' groups at this time, or at present if it is 0. A cluster before version 14 lists none, nor does an erased group.
 fn marks(client: &Client, project: &str, keys: &[pb::Key], read_time: u64) -> Result<Option<BTreeSet<Mark>>> {
     let mut found = BTreeSet::new();
     for key in keys {
