@@ -89,8 +89,8 @@ pub use googleapis_tonic_google_datastore_v1::google::datastore::v1 as pb;
 pub use head::{is_unfinished, replicated_part, without_indexes};
 pub use index::{
     ALL_PROJECTS, Catalog, GlobalKey, Index, IndexMessage, IndexRequest, IndexedProperty, ProjectIndex,
-    ProjectIndexes, awaits_upkeep, carry_indexes, drop_indexes, global_rows, has_dropped_index, has_global_row, make_room, upkeep, upkeep_within,
-    wrong_indexes,
+    ProjectIndexes, awaits_upkeep, carry_indexes, drop_indexes, global_rows, has_dropped_index,
+    has_global_row, make_room, upkeep, upkeep_within, wrong_indexes,
 };
 pub use key::{Scope, describe, group_of, tenant_of};
 pub use layout::GROUP_KIND;

@@ -175,7 +175,13 @@ pub(crate) struct Written {
 #[derive(Clone, Debug)]
 pub(crate) enum Change {
     /// It has applied some entries, or none if the next one needs a long apply, or more room.
-    Applied { head: Head, digest: Digest, digests_before: Vec<Digest>, outcomes: Vec<(TxnId, Option<Bytes>)>, undo: Undo },
+    Applied {
+        head: Head,
+        digest: Digest,
+        digests_before: Vec<Digest>,
+        outcomes: Vec<(TxnId, Option<Bytes>)>,
+        undo: Undo,
+    },
     /// It has moved the head of a damaged group past the entries with these transactions.
     Passed { head: Head, txns: Vec<TxnId> },
     /// It has changed nothing, and says what some entries would do.

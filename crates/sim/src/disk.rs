@@ -535,7 +535,14 @@ impl Disk for Lent<'_> {
         if is_damaged {
             // The checks fail if either of these is believed.
             let outcomes = vec![Some(Bytes::new()); outcomes.len()];
-            return Ok(Advanced { head, digest: Digest([u8::MAX; 8]), digests_before, outcomes, is_damaged, undo });
+            return Ok(Advanced {
+                head,
+                digest: Digest([u8::MAX; 8]),
+                digests_before,
+                outcomes,
+                is_damaged,
+                undo,
+            });
         }
         Ok(Advanced { head, digest, digests_before, outcomes, is_damaged, undo })
     }

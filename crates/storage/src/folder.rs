@@ -374,7 +374,8 @@ fn kept_by_number(dir: &Path) -> Vec<(u64, PathBuf)> {
 /// Frees about so many bytes for a store that cannot run for want of room, by deleting its old log, which no restart needs. It goes on
 /// with [`trim_kept_logs`] if that is too little.
 pub fn trim_old_logs(dir: &Path, bytes: u64) -> Result<()> {
-    let own = if Folder(dir.into()).has_store()? { segments::delete_old(&dir.join(STATE), bytes)? } else { 0 };
+    let own =
+        if Folder(dir.into()).has_store()? { segments::delete_old(&dir.join(STATE), bytes)? } else { 0 };
     trim_kept_logs(dir, bytes.saturating_sub(own))
 }
 

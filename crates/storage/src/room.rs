@@ -170,8 +170,7 @@ mod tests {
 
     #[test]
     fn growing_stops_before_clients_are_refused_and_keeping_up_before_the_disk_is_full() {
-        let both =
-            |free, log| [Purpose::Growing, Purpose::KeepingUp].map(|it| allowance(it, free, log, 100));
+        let both = |free, log| [Purpose::Growing, Purpose::KeepingUp].map(|it| allowance(it, free, log, 100));
         assert_eq!([both(300, 0), both(120, 0), both(50, 0)], [[180, 250], [0, 70], [0, 0]]);
         assert_eq!([both(100, 30), both(100, 500)], [[10, 50], [40, 50]]);
     }

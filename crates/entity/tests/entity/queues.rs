@@ -108,3 +108,25 @@ fn a_long_queue_arrives_in_order_and_one_pass_reaches_every_receiver() {
     };
     assert!(entities(&receiver) == entities(&direct) && entities(&sender).is_empty());
 }
+
+#[test]
+fn an_erased_group_lists_no_senders_and_still_takes_no_letter_twice() {
+    use prost::Message;
+    use quorate_entity::scan::{Marks, ScanGroupsRequest};
+
+    let (mut sender, mut receiver) = (Replica::default(), Replica::default());
+    sender.write([send(key("U/1"), upsert("U/2/M/1", &[]))]);
+    let parcel = page(&sender, GroupId::default()).parcels.remove(0).txn;
+    let request = ScanGroupsRequest::default();
+    let (_, read) = Read::marks(scope(), &key("U/2").encode_to_vec(), &request).unwrap();
+    let marks = |receiver: &Replica| Marks::decode(receiver.read(&read).body).unwrap();
+    receiver.apply(std::slice::from_ref(&parcel));
+    assert_eq!(marks(&receiver).marks.len(), 1);
+
+    let erasure =
+        ["U/2/M/1", "U/2/__entity_group__/1"].map(|it| Mutation::new(scope(), delete(it), || 1).unwrap());
+    let erasure = Commit::new(crate::replica::id(7), START, START, Default::default(), erasure.into());
+    receiver.apply(&[erasure.in_format(quorate_entity::Format::NEWEST).into_txn(), parcel]);
+    assert_eq!(marks(&receiver), Marks::withheld());
+    assert!(receiver.entity("U/2/M/1").is_none());
+}

@@ -265,7 +265,10 @@ impl Engine {
     /// About what the tables take for a span of groups, with all that has been deleted there.
     pub fn bytes_in(&self, span: &Range<Vec<u8>>) -> u64 {
         let span = [rocksdb::Range::new(&span.start, &span.end)];
-        Family::KEYED_BY_GROUP.into_iter().flat_map(|it| self.db.get_approximate_sizes_cf(self.family(it), &span)).sum()
+        Family::KEYED_BY_GROUP
+            .into_iter()
+            .flat_map(|it| self.db.get_approximate_sizes_cf(self.family(it), &span))
+            .sum()
     }
 
     /// Compacts the keys from `first` to `last` down to the last level, which drops all that has been deleted and that no

@@ -72,7 +72,9 @@ impl Pacer {
 
     /// How a job is to go on with its next write.
     pub fn course(&self, job: Job) -> Course {
-        let is_short = |(folder, bytes): (PathBuf, u64)| crate::DiskSpace::of(&folder).is_ok_and(|disk| disk.free < bytes);
+        let is_short = |(folder, bytes): (PathBuf, u64)| {
+            crate::DiskSpace::of(&folder).is_ok_and(|disk| disk.free < bytes)
+        };
         let left_free = self.left_free.lock().clone();
         match job {
             Job::Compaction if left_free.is_some_and(is_short) => Course::GiveUp,

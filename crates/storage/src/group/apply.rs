@@ -285,7 +285,10 @@ fn execute<'a>(
                 return Ok(Attempt::Decided(Decided::new(lock, advance, packed, window, Duration::ZERO)));
             }
             Err(excess) if count == 1 => {
-                return Ok(Attempt::Deferred(lock, Box::new(Deferred { excess, view: view.clone(), digest })));
+                return Ok(Attempt::Deferred(
+                    lock,
+                    Box::new(Deferred { excess, view: view.clone(), digest }),
+                ));
             }
             Err(_) => (offered, window) = (&offered[..count / 2], Window::default()),
         }

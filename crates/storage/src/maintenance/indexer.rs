@@ -216,7 +216,9 @@ impl Indexer {
         let Some(from) = sweep.place() else { return (catalog, global::Unbuilt::default()) };
         let named = || catalog.global_indexes().map(|it| it.1).zip(global_names(&catalog));
         let mut indexes = BTreeSet::from_iter(named().map(|(index, _)| index.clone()));
-        named().filter(|(_, name)| sweep.built.contains(name)).for_each(|(index, _)| _ = indexes.remove(index));
+        named()
+            .filter(|(_, name)| sweep.built.contains(name))
+            .for_each(|(index, _)| _ = indexes.remove(index));
         (catalog, global::Unbuilt { indexes, from })
     }
 
@@ -266,7 +268,8 @@ impl Indexer {
 
 /// Tells `quorate status` whether the sweep lacks room, and returns that.
 fn note_wait(lacks_room: bool) -> bool {
-    let why = "the disk has no room for it, so it waits. Drop the index, delete data, grow the disk, or add nodes";
+    let why =
+        "the disk has no room for it, so it waits. Drop the index, delete data, grow the disk, or add nodes";
     chores::note("building a declared index", if lacks_room { Err(why) } else { Ok(()) }).is_none()
 }
 
@@ -283,7 +286,13 @@ fn to_build(catalog: &Catalog) -> BTreeSet<Index> {
 
 /// Stops at the first group that needs more than one step, and at one that lacks room unless it `may_go_ahead`. It `relists` the
 /// groups for a new index over all of them.
-fn sweep_from(parts: &Parts, catalog: &Catalog, first: GroupId, relists: bool, may_go_ahead: bool) -> Result<Swept> {
+fn sweep_from(
+    parts: &Parts,
+    catalog: &Catalog,
+    first: GroupId,
+    relists: bool,
+    may_go_ahead: bool,
+) -> Result<Swept> {
     let (mut found, mut lacking) = (Vec::new(), None);
     scan::scan(parts, first, layout::LAST_GROUP, &mut |group, _, _| {
         found.push(group);

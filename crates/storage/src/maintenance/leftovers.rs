@@ -152,7 +152,8 @@ fn read_records(parts: &Parts, first: GroupId) -> Result<Option<GroupId>> {
 
 fn may_have_leftovers(record: &GroupRecord) -> bool {
     let has_dropped = |head| has_dropped_index(head).unwrap_or(false);
-    undo::may_have_steps(record) || record.peek(HEAD_ROW).map_or_else(|| record.may_overflow(HEAD_ROW), has_dropped)
+    undo::may_have_steps(record)
+        || record.peek(HEAD_ROW).map_or_else(|| record.may_overflow(HEAD_ROW), has_dropped)
 }
 
 /// Asks for whatever a group's leftovers need. Returns whether it has any.

@@ -1,19 +1,19 @@
 //! Keeping the vote log supplied with segments, and within its limits of age and space.
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
-use std::fs;
 
 use rustix::process::Resource;
 
 use super::{Maintenance, Rest, space};
-use crate::{DiskSpace, Result};
 use crate::damage::mark;
 use crate::vote_log::frame::BLOCK;
 use crate::vote_log::segments::Segment;
+use crate::{DiskSpace, Result};
 
 /// How long entries are kept while every peer is up to date, unless erasure must be quicker.
 const KEPT_FOR: Duration = Duration::from_secs(60 * 60);

@@ -7,10 +7,10 @@
 //! A pass does not rest while the store is being converted, or once a large share of its rows has been deleted. And the shards
 //! that have left the node go ahead of it.
 
+use std::fs;
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
-use std::fs;
 
 use quorate_bad_blocks::{GAVE_UP, Table, blob_files, is_unfinished_blob_file, list_tables};
 use quorate_protocol::{GroupId, Partition, Shard};
@@ -208,8 +208,7 @@ impl Sweeper<'_> {
         let (live, garbage) = (engine.live_blob_bytes(), engine.sizes().garbage);
         let disk = DiskSpace::of(&engine.folder.state())?;
         let emptied = match garbage > live / COLLECTED_PART {
-            true => files
-                .min(disk.free / COPIED_PART / (live + garbage).div_ceil(files.max(1))),
+            true => files.min(disk.free / COPIED_PART / (live + garbage).div_ceil(files.max(1))),
             false => 0,
         };
         // A value is known to be garbage only once a compaction has brought its deletion to it.
@@ -330,8 +329,7 @@ impl Sweeper<'_> {
         // Each blob file has values from everywhere, so hardly any goes before the last value has been copied.
         let disk = DiskSpace::of(&engine.folder.state())?;
         let reserve = self.parts.room.reserve();
-        let needed = engine.live_blob_bytes()
-            + left_by_conversion(disk.size, engine.sizes().tables, reserve);
+        let needed = engine.live_blob_bytes() + left_by_conversion(disk.size, engine.sizes().tables, reserve);
         let lacking = needed.checked_sub(disk.free);
         Ok(lacking.map(|bytes| {
             format!("the store's conversion needs {} MB more free space", bytes.div_ceil(1_000_000))

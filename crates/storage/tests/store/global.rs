@@ -93,3 +93,19 @@ fn the_keys_of_a_damaged_copy_go_when_it_is_replaced() {
         assert_eq!((settled(&disk), listed(&disk)), (46, listed(&peer)));
     }
 }
+
+#[test]
+fn an_install_takes_the_keys_of_a_large_state_off_the_list_in_steps() {
+    let is_stepwise = || {
+        let (peer, disk) = (Fixture::new(), Fixture::new());
+        declare(&disk, BY_TIME);
+        (1..=12_000).for_each(|message| disk.apply(1, delivery(1, message, 0)));
+        (1..=12_000).for_each(|_| peer.apply(1, quorate_protocol::Entry::default()));
+        disk.store.install(group(1), &peer.store.export(group(1), None).unwrap().unwrap()).unwrap();
+        let has_keys_left = !listed(&disk).is_empty();
+        assert_eq!(settled(&disk), 0);
+        has_keys_left
+    };
+    // If this thread is held up, the indexer may have taken all its steps before it looks.
+    assert!((0..5).any(|_| is_stepwise()), "one change has had all the keys");
+}

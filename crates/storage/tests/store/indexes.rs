@@ -6,10 +6,10 @@ use quorate_entity::{Catalog, Rows};
 
 use crate::fixture::{Fixture, delivery, eventually};
 
-const BY_FOLDER: &str =
+pub const BY_FOLDER: &str =
     "indexes: [{kind: Message, ancestor: yes, properties: [{name: folder}, {name: time, direction: desc}]}]";
 
-fn rows(disk: &Fixture, user: i64) -> usize {
+pub fn rows(disk: &Fixture, user: i64) -> usize {
     let mut rows = 0;
     let mut count = |_: &[u8], _: &[u8]| {
         rows += 1;

@@ -54,7 +54,7 @@ pub fn agrees(disk: &Fixture) -> bool {
     disk.store.recheck(group(1)).unwrap().unwrap().agrees
 }
 
-fn undo_bytes(disk: &Fixture) -> usize {
+pub fn undo_bytes(disk: &Fixture) -> usize {
     let mut bytes = 0;
     let mut add = |_: &[u8], value: &[u8]| {
         bytes += value.len();
@@ -65,14 +65,14 @@ fn undo_bytes(disk: &Fixture) -> usize {
 }
 
 /// Saves that the group's present state is confirmed.
-fn confirm(disk: &Fixture) {
+pub fn confirm(disk: &Fixture) {
     let slot = disk.view(1).head().applied;
     let confirmed = Confirmed { slot, digest: disk.store.digest(group(1), slot).unwrap().unwrap() };
     disk.write(1, vec![Record::AcceptorState(group(1), AcceptorState { confirmed, ..Default::default() })]);
 }
 
 /// An entry that deletes all these messages.
-fn purge(messages: RangeInclusive<i64>) -> Entry {
+pub fn purge(messages: RangeInclusive<i64>) -> Entry {
     let delete = |message| {
         let operation = Some(pb::mutation::Operation::Delete(key(1, Some(message))));
         Mutation::new(scope(), pb::Mutation { operation, ..Default::default() }, || unreachable!()).unwrap()
