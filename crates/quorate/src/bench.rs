@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use quorate_bench::Benchmark;
 
 use crate::output::{print, remark, say};
@@ -42,7 +42,7 @@ pub async fn run(args: Args) -> Result<()> {
         print(&report)?;
     }
     if let Some(path) = &args.html {
-        std::fs::write(path, report.html()).with_context(|| format!("cannot write {}", path.display()))?;
+        crate::output::write_file(path, report.html())?;
     }
     report.verdict()?;
     if args.strict { report.verdict_on_targets() } else { Ok(()) }
