@@ -196,13 +196,16 @@ impl Bucket {
             io::ErrorKind::NotFound => Ok(()),
             _ => Err(object_store::Error::Generic { store: "folder", source: error.into() }),
         };
-        let delete = move |path| match fs::read_dir(path).and_then(|files| files.collect::<io::Result<Vec<_>>>()) {
-            Ok(files) => {
-                let doomed = files.iter().filter(|it| it.file_name().to_str().is_some_and(is_doomed));
-                Ok(Vec::from_iter(doomed.map(|it| fs::remove_file(it.path()).or_else(unless_gone))).into_iter().collect::<object_store::Result<()>>())
-            }
-            Err(error) => unless_gone(error).map(Ok),
-        };
+        let delete =
+            move |path| match fs::read_dir(path).and_then(|files| files.collect::<io::Result<Vec<_>>>()) {
+                Ok(files) => {
+                    let doomed = files.iter().filter(|it| it.file_name().to_str().is_some_and(is_doomed));
+                    Ok(Vec::from_iter(doomed.map(|it| fs::remove_file(it.path()).or_else(unless_gone)))
+                        .into_iter()
+                        .collect::<object_store::Result<()>>())
+                }
+                Err(error) => unless_gone(error).map(Ok),
+            };
         let deleting = async {
             let path = LocalFileSystem::new().path_to_filesystem(&self.path(folder))?;
             tokio::task::spawn_blocking(move || delete(path)).await?

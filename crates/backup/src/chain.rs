@@ -287,7 +287,8 @@ impl Chain {
             self.put(self.next_file())?;
         }
         let first = self.chapter.bases.first().copied().unwrap_or_default();
-        let (state, pause) = ((first.first, is_old(&first, horizon)), (running.end - running.start) / COLLECTIONS_IN_A_PERIOD);
+        let (state, pause) =
+            ((first.first, is_old(&first, horizon)), (running.end - running.start) / COLLECTIONS_IN_A_PERIOD);
         if self.collected.is_none_or(|(time, then)| then != state || running.end.abs_diff(time) > pause) {
             self.collect(first, state.1)?;
             self.collected = Some((running.end, state));
@@ -305,7 +306,10 @@ impl Chain {
         let mut earlier = if first.first > 1 { bucket.list(&folder)? } else { BTreeMap::new() };
         earlier.retain(|&number, _| number < first.first);
         // Until the base is old, a reader may need them, if its writer could not read them.
-        if !earlier.is_empty() && is_old && first.time <= self.backup.sound_tallies(&[TallyFile::Latest])?.end() {
+        if !earlier.is_empty()
+            && is_old
+            && first.time <= self.backup.sound_tallies(&[TallyFile::Latest])?.end()
+        {
             let replaced = self.footnote.ages.iter().find(|it| it.0 == first.first).map_or(since, |it| it.1);
             match bucket.delete(&folder, earlier.keys().map(|&number| increment::name(self.shard, number))) {
                 Ok(()) => earlier.clear(),
