@@ -59,10 +59,14 @@ pub fn ended(how: &str) -> Status {
     Status::invalid_argument(format!("{ENDED} {how}. Begin a new one."))
 }
 
-/// Whether this failure of a read in a transaction shows that its caller can make no commit with what it reads from now on.
-pub fn says_it_has_ended(failure: &Status) -> bool {
-    matches!(failure.code(), Code::Aborted | Code::Unknown | Code::PermissionDenied)
-        || failure.message().starts_with(ENDED)
+/// The error of a read in a transaction whose commit has been refused.
+pub fn after_refusal() -> Status {
+    aborted(format_args!("{ENDED} asked to commit, and was refused"))
+}
+
+/// Whether this failure of a read shows that its transaction has had a `Commit` or a `Rollback`.
+pub fn was_ended_by_its_client(failure: &Status) -> bool {
+    failure.message().starts_with(ENDED)
 }
 
 pub fn table_full() -> Status {
@@ -107,9 +111,20 @@ pub fn reads_unconfirmed() -> Status {
     )
 }
 
-/// Whether it is that error.
+/// The error that this library hands to its program if a `Rollback` has failed so. After `ABORTED`, Java's and ndb would only repeat
+/// the call, Java's for half a minute.
+pub fn of_a_rollback(library: Library, failure: Status) -> Status {
+    match library {
+        Library::Java | Library::Ndb if are_reads_unconfirmed(&failure) => {
+            Status::failed_precondition(failure.message())
+        }
+        _ => failure,
+    }
+}
+
+/// Whether it is the error of [`reads_unconfirmed`].
 pub fn are_reads_unconfirmed(failure: &Status) -> bool {
-    failure.code() == tonic::Code::Aborted && failure.message().starts_with(reads_unconfirmed().message())
+    failure.message().starts_with(reads_unconfirmed().message())
 }
 
 pub fn has_committed() -> Status {
@@ -125,14 +140,14 @@ pub fn turns_out_committed() -> Status {
 
 /// The error of a commit that a gateway has not sent, because it could not list it.
 pub fn unlisted(why: String) -> Status {
-    Status::unavailable(format!("the gateway cannot write to its commit list: {why}. Nothing was written."))
+    Status::unavailable(format!("this process cannot write to its commit list: {why}. Nothing was written."))
 }
 
 /// The error of a commit without a transaction id that may be its library's copy of an earlier one.
 pub fn may_be_an_echo(library: Library) -> Status {
     Status::new(
         library.code_for_doubt(),
-        "a commit with the same mutations may have lost its answer, when the gateway crashed or was paused, or when its client \
+        "a commit with the same mutations may have lost its answer, when the gateway or the single node crashed or was paused, or when its client \
          timed out or lost its connection. This may be the client library's copy of it, so it was not sent again. \
          The first one may have been written. \
          Read the entities to find out. To write the same again, use a transaction, or wait for two minutes.",
@@ -151,6 +166,11 @@ pub fn lookup_too_large() -> Status {
          exceed the limit of 4 MiB. Nothing was read. Ask for fewer keys at a time, or begin the transaction first: \
          one that BeginTransaction has begun, which may be read-only, shows one state of a group in several replies.",
     )
+}
+
+/// The refusal of a lookup that has a field which only ports may add, or a note that no node has made.
+pub fn foreign_field() -> Status {
+    Status::invalid_argument("the lookup has a field that is not Datastore's.")
 }
 
 pub fn query_outlived_its_state() -> Status {

@@ -14,6 +14,7 @@ pub mod ids;
 pub mod in_progress;
 pub mod indexes;
 pub mod library;
+pub mod manner;
 pub mod message;
 pub mod options;
 pub mod order;
@@ -34,7 +35,7 @@ pub mod writes;
 
 pub use envelope::{MAX_INLINE_WEIGHT, Part, next_field, project_of};
 pub use errors::{failed_harmlessly, invalid};
-pub use library::{Conduct, Library};
+pub use library::{Conduct, Library, Resends, implied_database};
 pub use message::Message;
 pub use order::{Answer, Naming, Order, Sight};
 pub use request::Method;

@@ -4,6 +4,8 @@
 //! a transaction that has not made all of the program's reads. The node cannot see that at the commit, so it refuses
 //! the read, unless its caller is known to keep the id, or says that it does. See journal/bugs/bug-302-two-first-reads-begin-two-transactions.md.
 //!
+//! Any request may come twice, unless its library has been tested not to repeat it. A name only grants exemptions from that.
+//!
 //! They also differ in how they ask for a query's next batch, and in which cursors they give to their programs.
 
 use std::time::{Duration, Instant};
@@ -22,8 +24,12 @@ const USER_AGENT: &str = "user-agent";
 const HEADER: &str = "x-goog-api-client";
 /// Every official client over gRPC sends this, for Google's load balancers.
 const ROUTING_HEADER: &str = "x-goog-request-params";
+/// Some official clients name their project and their database in this one.
+const RESOURCE_HEADER: &str = "google-cloud-resource-prefix";
 /// With `true` in this header, a caller says that it commits the very transaction that its read has begun.
 const KEEPS_IDS_HEADER: &str = "x-quorate-keeps-transaction-ids";
+/// Go's `net/http`, Python's `requests`, and our own load generator.
+const AGENTS_THAT_NEVER_RESEND: [&str; 3] = ["Go-http-client/", "python-requests/", "quorate-bench"];
 /// Over HTTP, Java's client waits for 20 s, and does not say so. A call may have spent a part of that in the socket.
 const JAVA_OVER_HTTP: Duration = Duration::from_secs(18);
 /// The most time that is left for an answer to reach Java's client before its deadline.
@@ -50,11 +56,48 @@ pub enum Library {
     Command,
 }
 
+/// Whether a caller sends a commit without an id again whose connection has broken, and does not tell its program. The HTTP
+/// library beneath a client may do that too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Resends {
+    /// It has been tested not to.
+    Never,
+    /// Nothing is known of it.
+    Perhaps,
+    /// It is known to.
+    Surely,
+}
+
+impl Resends {
+    /// `tests/clients/python/test_dropped_answers.py` measures this.
+    fn of(library: Library, headers: &impl Fields) -> Resends {
+        let has = |header, prefix| has_word(headers, header, prefix);
+        // Before version 2, PHP's client repeats any call. Since then it is libcurl that does, which gRPC does not use.
+        let is_repeating_php = || {
+            has(HEADER, "gl-php/")
+                && (has(HEADER, "gccl/0.")
+                    || has(HEADER, "gccl/1.")
+                    || !has("content-type", "application/grpc"))
+        };
+        match library {
+            Library::Go | Library::Ndb | Library::Java => Resends::Surely,
+            Library::Node | Library::Command => Resends::Never,
+            // These are the clients that are made from a discovery document. Python's calls through httplib2.
+            _ if has(HEADER, "gdcl/") => Resends::Surely,
+            Library::Python => Resends::Never,
+            Library::Other if is_repeating_php() => Resends::Surely,
+            Library::Other if has(HEADER, "gl-ruby/") => Resends::Never,
+            Library::None if AGENTS_THAT_NEVER_RESEND.iter().any(|it| has(USER_AGENT, it)) => Resends::Never,
+            Library::Other | Library::None => Resends::Perhaps,
+        }
+    }
+}
+
 /// What a call's headers say beyond its [`Library`]. Only the port that the client has called knows it, and acts on it.
 #[derive(Clone, Copy)]
 pub struct Conduct {
-    /// The caller sends a commit without an id again whose connection has broken, and does not tell its program.
-    pub resends: bool,
+    /// Whether it repeats a commit.
+    pub resends: Resends,
     /// It has said that it keeps the id of a transaction that a read begins, or another port has checked the call.
     pub keeps_ids: bool,
     /// It names a transaction in the first two requests of a lookup, and in no later one.
@@ -66,12 +109,6 @@ pub struct Conduct {
 impl Conduct {
     /// That of a call with these headers, which name this library.
     pub fn of(library: Library, headers: &impl Fields) -> Conduct {
-        // Before version 2, PHP's client repeats any call.
-        let is_old_php = || {
-            library == Library::Other
-                && has_word(headers, HEADER, "gl-php/")
-                && ["gccl/0.", "gccl/1."].iter().any(|version| has_word(headers, HEADER, version))
-        };
         let is_handwritten =
             has_word(headers, HEADER, "gccl/") || has_word(headers, USER_AGENT, "gcloud-python/");
         Conduct {
@@ -79,15 +116,33 @@ impl Conduct {
                 && library == Library::Other
                 && has_word(headers, HEADER, "gl-ruby/"),
             returns_keys_whole: is_handwritten
+                && !has_word(headers, "content-type", "application/json")
                 && matches!(library, Library::Go | Library::Java | Library::Python),
-            resends: matches!(library, Library::Go | Library::Ndb | Library::Java) || is_old_php(),
+            resends: Resends::of(library, headers),
             keeps_ids: headers.text(KEEPS_IDS_HEADER).is_some_and(|it| it.eq_ignore_ascii_case("true")),
         }
     }
 
+    /// Whether a commit without an id may come twice.
+    pub fn may_resend(self) -> bool {
+        self.resends != Resends::Never
+    }
+
     /// That of a call which a gateway or another node has passed on.
-    pub const PASSED_ON: Conduct =
-        Conduct { resends: false, keeps_ids: true, leaves_long_lookups: false, returns_keys_whole: false };
+    pub const PASSED_ON: Conduct = Conduct {
+        resends: Resends::Never,
+        keeps_ids: true,
+        leaves_long_lookups: false,
+        returns_keys_whole: false,
+    };
+}
+
+/// The database that a call with these headers means, unless its request names one. Ruby's client leaves it out of an aggregation.
+pub fn implied_database(method: Method, headers: &impl Fields) -> Option<String> {
+    let (_, name) = (method == Method::RunAggregationQuery)
+        .then(|| headers.text(RESOURCE_HEADER))??
+        .split_once("/databases/")?;
+    (!["", "(default)"].contains(&name)).then(|| name.into())
 }
 
 /// Whether a word of this header begins so.
@@ -109,6 +164,11 @@ impl Library {
             false if has(USER_AGENT, "grpc-python/") && headers.all(ROUTING_HEADER).next().is_some() => {
                 Library::Ndb
             }
+            // Nor does Java's on a plain channel. But its generated client looks the same there, and that hands out every cursor.
+            false if has(USER_AGENT, "grpc-java") && headers.all(ROUTING_HEADER).next().is_some() => {
+                let is_query = headers.text(":path").is_some_and(|path| path.ends_with("/RunQuery"));
+                if is_query { Library::None } else { Library::Java }
+            }
             false => Library::None,
             true if has(HEADER, "gl-python/") => Library::Python,
             true if has(HEADER, "gl-go/") => Library::Go,
@@ -123,7 +183,7 @@ impl Library {
         Habits {
             is_current: false,
             is_unexamined: self == Library::Other,
-            repeats_the_end: self == Library::Go,
+            repeats_the_end: self == Library::Go || !self.hands_out_unfinished_cursors(),
             may_hide_a_batch: self == Library::Ndb,
             hides_cursors: !self.hands_out_unfinished_cursors(),
         }
@@ -166,9 +226,9 @@ impl Library {
         self == Library::Go
     }
 
-    /// Whether its program can take an answer and exit before the library has answered a ping that came just before.
+    /// Whether its program may take an answer and exit before the library has answered a ping that came just before.
     pub fn exits_at_once(self) -> bool {
-        self == Library::Go
+        matches!(self, Library::Go | Library::Other | Library::None)
     }
 
     /// Whether it sends a commit again that has had no answer by its deadline.
@@ -230,14 +290,28 @@ mod tests {
     }
 
     #[test]
-    fn of_the_libraries_without_a_name_here_only_old_php_resends() {
-        let resends = |name: &str| {
-            let headers = HeaderMap::from_iter([(HEADER.parse().unwrap(), name.parse().unwrap())]);
-            Conduct::of(Library::of(&headers), &headers).resends
-        };
-        assert!(resends("gl-php/8.2.7 gccl/1.34.2 gapic/1.34.2 gax/1.36.0 grpc/1.65.0"));
-        assert!(!resends("gl-php/8.2.7 gccl/2.4.3 gapic/2.4.3 gax/1.38.0 grpc/1.65.0"));
-        assert!(!resends("gl-ruby/3.1.2 gccl/1.8.2 gax/1.6.0"));
+    fn only_a_tested_library_is_trusted_not_to_repeat_a_commit() {
+        use Resends::{Never, Perhaps, Surely};
+        let php = "gl-php/8.2.37 gapic/2.4.3 gax/1.52.2 grpc/ rest/1.52.2 pb/+n";
+        for (agent, name, kind, expected) in [
+            ("", "gl-php/8.2.7 gccl/1.34.2 gapic/1.34.2 grpc/1.65.0", "application/grpc", Surely),
+            ("", php, "application/json", Surely),
+            ("", php, "application/grpc", Perhaps),
+            ("", "gdcl/2.205.0 gl-python/3.11.7", "application/json", Surely),
+            ("grpc-java-netty/1.76.0", "", "application/grpc", Surely),
+            ("", "gl-dotnet/8.0.0 gccl/4.15.0", "application/grpc", Perhaps),
+            ("curl/7.88.1", "", "application/json", Perhaps),
+            ("", "", "application/json", Perhaps),
+            ("", "gl-ruby/3.1.2 gccl/1.8.2 gax/1.6.0", "application/grpc", Never),
+            ("", "gl-python/3.11.7 gapic/2.27.0", "application/x-protobuf", Never),
+            ("Go-http-client/1.1", "", "application/json", Never),
+        ] {
+            let fields = [(USER_AGENT, agent), (HEADER, name), ("content-type", kind), (ROUTING_HEADER, "a")];
+            let fields = fields.into_iter().filter(|(_, value)| !value.is_empty());
+            let headers =
+                HeaderMap::from_iter(fields.map(|it| (it.0.parse().unwrap(), it.1.parse().unwrap())));
+            assert_eq!(Conduct::of(Library::of(&headers), &headers).resends, expected, "{headers:?}");
+        }
     }
 
     #[test]

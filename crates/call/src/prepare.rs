@@ -18,6 +18,7 @@ use tonic::Status;
 
 use super::envelope::{Part, next_field};
 use super::errors::invalid;
+use super::manner::Manner;
 use super::options::named_transaction;
 use super::order::Naming;
 use super::request::{Method, Request};
@@ -49,6 +50,8 @@ pub struct Prepared {
     pub is_timed: bool,
     /// What its port has put in the [`NOTE_FIELD`].
     pub notes: Vec<Bytes>,
+    /// How its port wants it read, if it is a lookup.
+    pub manner: Manner,
 }
 
 /// What a request asks for.
@@ -108,6 +111,9 @@ pub fn prepare(method: Method, bytes: &Bytes, sender: Sender) -> Result<Prepared
     }?;
     if matches!(method, Method::Lookup | Method::RunQuery) {
         prepared.notes = contents_of(bytes, NOTE_FIELD).map(|note| bytes.slice_ref(note)).collect();
+    }
+    if method == Method::Lookup {
+        prepared.manner = Manner::of(bytes);
     }
     Ok(prepared)
 }
@@ -200,6 +206,7 @@ fn prepare_encoded(
         asks_to_begin,
         is_timed,
         notes: Vec::new(),
+        manner: Manner::default(),
     })
 }
 

@@ -20,7 +20,7 @@ pub use super::in_progress::CommitsInProgress;
 use super::library::Library;
 pub use super::message::splice;
 use super::options::is_read_only;
-use super::order::{Naming, Place, Sight};
+use super::order::{Naming, Order, Place, Sight};
 pub use super::ordering::HighestVersion;
 pub use super::parts::commit_parts;
 use super::prepare::{Action, Bulk, Sender, prepare, set_apart};
@@ -50,7 +50,7 @@ pub struct Examined {
     pub takes_locks: bool,
     /// What it asks for.
     pub intent: Intent,
-    /// It is a query without an ancestor.
+    /// It is a query without an ancestor, or a lookup that may take as long as one.
     pub is_global: bool,
     /// As in [`Order::sight`](super::order::Order::sight).
     pub sight: Option<Sight>,
@@ -95,7 +95,7 @@ pub fn needs_an_id(method: Method, request: &[u8]) -> Result<bool, Status> {
 }
 
 /// Whether [`examine`] would take too long for a thread that serves sockets.
-pub fn is_heavy(method: Method, request: &[u8]) -> bool {
+fn is_heavy(method: Method, request: &[u8]) -> bool {
     envelope::Part::Request(method).outweighs(request, MAX_INLINE_WEIGHT)
 }
 
@@ -105,6 +105,15 @@ pub async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'st
     let place = PLACES.acquire().await;
     let working = tokio::task::spawn_blocking(move || (work(), place).0);
     working.await.map_err(|_| Status::unavailable("the gateway is stopping. Try again."))
+}
+
+/// Has an order [examined](examine), away from this thread if it is heavy.
+pub async fn examine_order(order: &Order, terms: Option<Terms>) -> Result<Examined, Status> {
+    let (method, library, request) = (order.method, order.library, order.request.clone());
+    if !is_heavy(method, &request) {
+        return examine(method, &request, library, terms);
+    }
+    off_thread(move || examine(method, &request, library, terms)).await?
 }
 
 /// Checks a whole request. One that [needs an id](needs_an_id) gets these `terms`.
@@ -129,7 +138,7 @@ pub fn examine(
     }
     let is_in_transaction = handle.is_some() || begins.is_some();
     let takes_locks = matches!(&prepared.action, Action::Commit(writes) if writes.transactional && spans_groups(&writes.mutations));
-    let is_global = matches!(prepared.action, Action::Global(..));
+    let is_global = matches!(prepared.action, Action::Global(..)) || prepared.manner.is_patient;
     let sight = prepared.is_snapshot_read.then(|| match &prepared.action {
         Action::Read(reads, _) => match &reads[..] {
             [(group, read)] if read.continuation().is_none() => Sight::One(*group),
@@ -243,6 +252,7 @@ pub fn conclude(method: Method, ending: Ending, last: Result<Message, Status>) -
         Ending::InDoubt => left_in_doubt(last.err()),
         Ending::AfterRollback => errors::ended("rolled back"),
         Ending::AfterCommit => errors::ended("asked to commit"),
+        Ending::AfterRefusal => errors::after_refusal(),
         Ending::HasCommitted if method.writes() => errors::another_commit(),
         Ending::HasCommitted => errors::has_committed(),
         Ending::Unlisted(why) => unlisted(why),

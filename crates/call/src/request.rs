@@ -15,6 +15,8 @@ use super::indexes::{self, IndexCall};
 
 /// The number of `project_id`, in every request of `Datastore`.
 pub const PROJECT_FIELD: u32 = 8;
+/// That of `database_id`.
+pub const DATABASE_FIELD: u32 = 9;
 /// The number of `mutations` in a commit.
 pub const MUTATIONS_FIELD: u32 = 6;
 

@@ -22,7 +22,6 @@ mod threads;
 mod traced;
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use anyhow::Result;
 use tokio::task::spawn_local;
@@ -30,11 +29,10 @@ use tokio::task::spawn_local;
 use calls::Calls;
 use cluster::{Cluster, Dialer};
 use list::List;
+pub use list::ListFile;
 pub use options::Options;
 use port::Gateway;
 use threads::Threads;
-
-const TICK_CALLS_EVERY: Duration = Duration::from_millis(250);
 
 /// Runs a gateway on this thread. `stop` is called there once, and the gateway stops gracefully when its future ends.
 pub fn run<F: Future<Output = ()> + 'static>(
@@ -62,13 +60,13 @@ async fn serve(options: Options, stop: impl Future<Output = ()>) -> Result<()> {
     };
     let ticking = async {
         loop {
-            tokio::time::sleep(TICK_CALLS_EVERY).await;
+            tokio::time::sleep(quorate_port::Copies::TICK_EVERY).await;
             gateway.calls.tick();
         }
     };
     tokio::select! {
         () = quorate_port::accept_clients(listener, stopped, |it| threads.hand_over(it)) => {
-            gateway.calls.note_stop();
+            gateway.calls.copies.note_stop();
             Ok(())
         }
         mistake = gateway.cluster.keep_in_touch() => Err(mistake),

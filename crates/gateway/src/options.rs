@@ -1,11 +1,15 @@
 //! The flags of `quorate gateway`.
 
 use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use quorate_call::wire::LONGEST_BEAT;
 use quorate_port::Listener;
+use quorate_transport::uptime;
+use quorate_txn::Echoes;
 
 /// How a gateway is set up.
 #[derive(Clone, Debug, clap::Args)]
@@ -33,7 +37,7 @@ pub struct Options {
     #[arg(long, value_name = "FILE")]
     pub token_file: Option<PathBuf>,
     /// The commit list: a file in memory that outlives this process, and that no other gateway uses
-    /// [default: /dev/shm/quorate-gateway-ADDRESS.list, unless the gateway is a container's main process]
+    /// [default: /dev/shm/quorate-gateway-ADDRESS.list, unless the gateway's container is under two minutes old]
     #[arg(long, value_name = "FILE")]
     pub list: Option<PathBuf>,
     /// Make the reads of read-write transactions provisional: faster, but meaningless until the commit succeeds
@@ -87,20 +91,26 @@ impl Options {
             return Ok(list.clone());
         }
         ensure!(
-            !is_main_process_of_a_container(),
-            "this gateway is the main process of a container, whose /dev/shm ends with it. After a crash, a client library's \
+            !is_in_a_new_container(),
+            "this gateway's container has just started, and may have lost an earlier gateway's /dev/shm. A client library's \
              copy of a commit would then apply twice. Mount a volume that outlives the container, and name a file in it with --list"
         );
         Ok(format!("/dev/shm/quorate-gateway-{address}.list").into())
     }
 }
 
-/// Whether this is the first process of its namespace, or the only child of that, as under `sh -c` or `docker run --init`.
-/// A container that runs anything else outlives the gateway, and so does its `/dev/shm`.
-fn is_main_process_of_a_container() -> bool {
-    let own = std::process::id();
-    let is_only_child = |children: String| children.trim() == own.to_string();
-    own == 1
-        || (std::os::unix::process::parent_id() == 1
-            && std::fs::read_to_string("/proc/1/task/1/children").is_ok_and(is_only_child))
+/// Whether this process's container is so young that copies may still come of the commits that a gateway has had in the container's
+/// last life. It does not matter what else runs there. A machine's own start is harmless, since its applications have ended too.
+fn is_in_a_new_container() -> bool {
+    /// The kernel's fixed number for the machine's own namespace of processes.
+    const OF_THE_MACHINE: u64 = 0xEFFF_FFFC;
+    /// The place of `starttime` in `/proc/PID/stat`, after the program's name. It counts hundredths of a second since the boot.
+    const START_FIELD: usize = 19;
+    let start = || {
+        let about = std::fs::read_to_string("/proc/1/stat").ok()?;
+        let ticks: u64 = about.rsplit_once(')')?.1.split_whitespace().nth(START_FIELD)?.parse().ok()?;
+        Some(quorate_protocol::Instant(0) + Duration::from_millis(10 * ticks))
+    };
+    let is_contained = std::fs::metadata("/proc/self/ns/pid").is_ok_and(|it| it.ino() != OF_THE_MACHINE);
+    std::process::id() == 1 || (is_contained && start().is_some_and(|start| uptime() < start + Echoes::LASTS))
 }

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::net::IpAddr;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::body::Body;
 use axum::response::IntoResponse;
@@ -19,9 +20,10 @@ use quorate_port::{
     API_PREFIX, Backend, Call, PROTOBUF, guard::Guard, guard::NoTokens, is_grpc, metrics::Stopwatch,
 };
 use quorate_protocol::GroupId;
+use quorate_route::WRITE_LIFE;
 use tonic::Status;
 
-use crate::calls::Calls;
+use crate::calls::{Calls, Nodes};
 use crate::cluster::Cluster;
 use crate::pace::Pace;
 use crate::{map, metrics};
@@ -80,9 +82,12 @@ impl Backend for Gateway {
     type Keeper = NoTokens;
 
     const ROUTES_FOREIGN_CALLS: bool = true;
-    const FOLLOWS_ANSWERS: bool = true;
     const KEEPS_WATCHED_KEYS: bool = true;
     const OWN_TIME: quorate_trace::Wait = quorate_trace::Wait::Gateway;
+
+    fn follows_answers(&self) -> bool {
+        true
+    }
 
     fn guard(&self) -> &Guard<NoTokens> {
         &self.guard
@@ -98,6 +103,10 @@ impl Backend for Gateway {
 
     async fn is_ready(&self) -> bool {
         self.readiness().is_ok()
+    }
+
+    async fn running_time(&self) -> Option<u64> {
+        Nodes::running_time(&self.cluster, Instant::now() + WRITE_LIFE).await.ok()
     }
 
     fn out_of_time(&self) -> Status {

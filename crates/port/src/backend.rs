@@ -33,7 +33,7 @@ pub struct Call<'a, P> {
     pub priority: Priority,
     /// When its client stops waiting.
     pub deadline: Instant,
-    /// The way of its answer, if the backend [follows answers](Backend::FOLLOWS_ANSWERS).
+    /// The way of its answer, if the backend [follows answers](Backend::follows_answers).
     pub delivery: Option<&'a Delivery<'a>>,
 }
 
@@ -47,12 +47,20 @@ pub trait Backend: Sized + 'static {
 
     /// Whether a request of the API that the port cannot read goes to [`Backend::route`]. Otherwise it is refused.
     const ROUTES_FOREIGN_CALLS: bool = false;
-    /// Whether it needs to know if its answers are read.
-    const FOLLOWS_ANSWERS: bool = false;
     /// Whether a watch keeps its request for as long as it lasts.
     const KEEPS_WATCHED_KEYS: bool = false;
     /// What a call's time counts for while it waits for nothing else.
     const OWN_TIME: quorate_trace::Wait = quorate_trace::Wait::Other;
+
+    /// Whether it needs to know if its answers are read.
+    fn follows_answers(&self) -> bool {
+        false
+    }
+
+    /// Whether it keeps callers from repeating their commits, because it could not recognize the copies.
+    fn prevents_copies(&self) -> bool {
+        false
+    }
 
     /// What shares the thread's time among connections, if anything does.
     fn admission(&self) -> Option<&Admission> {
@@ -85,6 +93,11 @@ pub trait Backend: Sized + 'static {
     /// A check of every request that is not gRPC, which comes before the guard's.
     fn screen(&self, _: &Parts) -> Result<(), Status> {
         Ok(())
+    }
+
+    /// The cluster's running time, if it is known.
+    fn running_time(&self) -> impl Future<Output = Option<u64>> {
+        async { None }
     }
 
     /// Whether calls can be served.

@@ -66,6 +66,11 @@ impl Caller {
         Caller { time_limit, ..self }
     }
 
+    /// Whether it is stopped before its client's deadline.
+    pub fn has_time_limit(&self) -> bool {
+        self.time_limit.is_some()
+    }
+
     /// The same, for a call that may have waited so long for this node.
     pub fn having_waited(self, waited: Duration) -> Caller {
         Caller { waited, ..self }

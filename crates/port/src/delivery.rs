@@ -271,8 +271,9 @@ impl Receipts {
 
     /// The client has read all that was written, and has closed the connection with no call in progress.
     pub fn note_orderly_close(&self) {
+        let has_no_pings = self.client.socket.get().is_some();
         for awaited in self.awaited.take().into_values() {
-            if awaited.sent.is_some() && awaited.is_announced.load(SeqCst) {
+            if awaited.sent.is_some() && (has_no_pings || awaited.is_announced.load(SeqCst)) {
                 (awaited.confirm)(Receipt::Received);
             }
         }

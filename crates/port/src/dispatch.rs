@@ -10,14 +10,18 @@ use axum::body::Body;
 use axum::response::IntoResponse;
 use bytes::Bytes;
 use futures_util::FutureExt;
-use http::header::{WWW_AUTHENTICATE, X_FRAME_OPTIONS};
+use http::header::{CONNECTION, WWW_AUTHENTICATE, X_FRAME_OPTIONS};
 use http::request::Parts;
 use http::{HeaderValue, Request, Response, Version};
 use prost::encoding::string;
 use quorate_admission::Priority;
 use quorate_call::fields::Fields;
 use quorate_call::message::Message;
-use quorate_call::{Access, Conduct, Library, Method, failed_harmlessly, project_of, relay};
+use quorate_call::prepare::contents_of;
+use quorate_call::request::DATABASE_FIELD;
+use quorate_call::{
+    Access, Conduct, Library, Method, Resends, errors, failed_harmlessly, implied_database, project_of, relay,
+};
 use quorate_entity::tenant_of;
 use quorate_http2::{Head, StreamId};
 use quorate_protocol::Tenant;
@@ -86,7 +90,7 @@ impl<B: Backend> Dispatcher<B> {
 
     /// The way of the answer on this stream, if the backend follows answers.
     pub fn delivery(&self, stream: StreamId) -> Option<Delivery<'_>> {
-        B::FOLLOWS_ANSWERS.then(|| self.receipts.delivery(stream))
+        self.backend.follows_answers().then(|| self.receipts.delivery(stream))
     }
 
     /// Answers one gRPC call, with a message that is ready to be sent. Its head may have `waited` so long to be read.
@@ -173,6 +177,7 @@ impl<B: Backend> Dispatcher<B> {
         let (library, pass) = (Library::of(&head), self.guard().for_grpc(&head));
         let conduct = Conduct::of(library, &head);
         let compression = Compression::of(&head, "grpc-encoding");
+        let database = method.as_ref().ok().and_then(|&method| implied_database(method, &head));
         drop(head);
         let allowed = pass.map(|pass| Ok((pass?, method?)));
         let arrived = self.arrival(waited);
@@ -191,6 +196,7 @@ impl<B: Backend> Dispatcher<B> {
         )
         .await?;
         let request = compression.unframe(framed, (tenant, &mut charge, limit), &*self.backend).await?;
+        let request = in_database(database, request);
         if project.is_none() {
             // Otherwise the replies of all projects whose clients send no such header would have one share.
             tenant = uploader(project_of(method, &request), pass.as_ref());
@@ -274,6 +280,7 @@ impl<B: Backend> Dispatcher<B> {
         self.note_outcome(answer.as_ref().map_or_else(Status::code, |_| Code::Ok));
         let answer = answer.map_err(|why| match read {
             Some(request) => relay::of_a_read(library, &request, why),
+            None if method == Method::Rollback => errors::of_a_rollback(library, why),
             None => why,
         });
         let Some(parsed) = parsed_gql else { return answer };
@@ -338,8 +345,16 @@ impl<B: Backend> Dispatcher<B> {
                 rest::Encoding::of(request.headers()),
             );
             let observed = self.observe(method_of(request.uri().path()), request.headers());
+            // libcurl and its like repeat an unanswered request only on a connection that they have used before.
+            let must_close = request.version() != Version::HTTP_2
+                && self.backend.prevents_copies()
+                && Conduct::of(Library::of(request.headers()), request.headers()).resends == Resends::Perhaps;
             let answer = observed.answer(pin!(self.over_rest(request, waited, delivery)), failure).await;
-            return rest::respond(encoding, answer);
+            let mut response = rest::respond(encoding, answer);
+            if must_close {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            return response;
         }
         self.route(request).await.unwrap_or_else(|status| {
             let mut refusal = as_text(&status);
@@ -408,7 +423,7 @@ impl<B: Backend> Dispatcher<B> {
         let deadline = Instant::now() + library.time_over_http(method).unwrap_or(MAX_CALL_TIME);
         let (caller, request, priority) = (
             self.caller(method, library, limit).showing(conduct).having_waited(held),
-            request.into(),
+            in_database(implied_database(method, &head.headers), request.into()),
             self.priority(),
         );
         let call = self.call(Call { method, caller, request, pass, priority, deadline, delivery }, waited);
@@ -459,6 +474,16 @@ impl<B: Backend> Dispatcher<B> {
     }
 }
 
+/// The request, which is given this database if it names none.
+fn in_database(implied: Option<String>, request: Bytes) -> Bytes {
+    let Some(name) = implied.filter(|_| contents_of(&request, DATABASE_FIELD).all(<[u8]>::is_empty)) else {
+        return request;
+    };
+    let mut request = Vec::from(request);
+    string::encode(DATABASE_FIELD, &name, &mut request);
+    request.into()
+}
+
 /// When we stop working on a call whose client waits for this long from now.
 pub(crate) fn deadline_after(timeout: Option<Duration>) -> Instant {
     Instant::now() + timeout.unwrap_or(MAX_CALL_TIME).min(MAX_CALL_TIME)
@@ -498,8 +523,9 @@ fn failure_on<'a, F: Fields>(
     path: &str,
     headers: &F,
 ) -> impl Fn(Status) -> Status + use<'a, F> {
-    let may_be_a_copy =
-        || method_of(path).is_some_and(Method::writes) && Conduct::of(Library::of(headers), headers).resends;
+    let may_be_a_copy = || {
+        method_of(path).is_some_and(Method::writes) && Conduct::of(Library::of(headers), headers).may_resend()
+    };
     let (delivery, failure) = (delivery.filter(|_| may_be_a_copy()), failure_of(path));
     move |why| match delivery {
         Some(delivery) if !delivery.is_examined.get() => relay::unexamined(why),

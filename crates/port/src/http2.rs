@@ -315,7 +315,7 @@ fn read_plainly<'a, B: Backend>(
     async move {
         let answer = dispatcher.read_plainly(&mut read).await.inspect_err(|_| dispatcher.connection.failed());
         let wire = &mut *wire.borrow_mut();
-        if B::FOLLOWS_ANSWERS {
+        if dispatcher.backend.follows_answers() {
             wire.mark_dispensable(id);
         }
         grpc::respond(wire, id, answer);

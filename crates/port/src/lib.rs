@@ -7,6 +7,7 @@ mod backpressure;
 pub mod body;
 mod caller;
 pub mod connections;
+mod copies;
 mod credit;
 mod delivery;
 pub mod dispatch;
@@ -58,8 +59,9 @@ pub use backend::{Backend, Call};
 use backpressure::{Backpressure, Ration};
 pub use caller::Caller;
 use connections::{Connections, Registration};
-use delivery::ONLY_CALL;
-pub use delivery::{Delivery, Original, Receipt, Suspect};
+pub use copies::{Copies, Suspects};
+pub use delivery::Delivery;
+use delivery::{ONLY_CALL, Receipt};
 use dispatch::Dispatcher;
 pub use grpc::is_grpc;
 use http2::Ending;
@@ -202,22 +204,30 @@ async fn greet<B: Backend>(
     let opened = std::time::Instant::now() - dispatcher.arrivals.waited().unwrap_or_default();
     // HTTP/2 opens with "PRI", and no HTTP/1.1 method that we serve begins as that does.
     let is_http2 = opening == *b"PR";
-    if B::FOLLOWS_ANSWERS && !is_http2 {
-        dispatcher.receipts.watch(&socket).ok()?;
-    }
+    let watch = |socket: &TcpStream, is_http2: bool| {
+        (is_http2 || !dispatcher.backend.follows_answers() || dispatcher.receipts.watch(socket).is_ok())
+            .then_some(())
+    };
+    let has_read_all = |socket: &TcpStream| read_parting(socket) == Some(Parting::HavingReadAll);
     let mut socket = Watched { socket, arrivals: dispatcher.arrivals.clone() };
     match tls {
         Some(tls) if opening[0] == TLS_OPENING => {
-            if let Ok(Ok(socket)) = timeout(HANDSHAKE, tls.accept(socket)).await {
+            if let Ok(Ok(mut socket)) = timeout(HANDSHAKE, tls.accept(socket)).await {
                 dispatcher.is_encrypted.set(true);
                 let is_http2 = socket.get_ref().1.alpn_protocol() == Some(ALPN_HTTP2);
-                Box::pin(converse(socket, is_http2, opened, dispatcher)).await;
+                watch(&socket.get_ref().0.socket, is_http2)?;
+                Box::pin(converse(&mut socket, is_http2, opened, dispatcher)).await;
+                // Many clients close their socket without ending TLS first, which looks like a break from above.
+                if dispatcher.receipts.awaited() > 0 && has_read_all(&socket.get_ref().0.socket) {
+                    dispatcher.receipts.note_orderly_close();
+                }
             }
         }
         _ => {
+            watch(&socket.socket, is_http2)?;
             let ending = Box::pin(converse(&mut socket, is_http2, opened, dispatcher)).await;
             if let Some(Ending::Left) = ending
-                && read_parting(&socket.socket) == Some(Parting::HavingReadAll)
+                && has_read_all(&socket.socket)
             {
                 dispatcher.receipts.note_orderly_close();
             }

@@ -76,10 +76,10 @@ impl<B: Backend> Dispatcher<B> {
             (read.call.method, read.accounts.take().expect("it is answered once"));
         let answering = pin!(async move {
             self.shed_if_asked().await;
-            let lookup = sequels::begin_lookup(&mut read.call);
+            let lookup = sequels::begin_lookup(&mut read.call)?;
             let answer = self.backend.read_plainly(&read.call, read.group, read.limit).await;
             let answer = match lookup {
-                Some(lookup) => lookup.end(answer).await,
+                Some(lookup) => lookup.end(answer),
                 None => answer,
             };
             self.note_outcome(answer.as_ref().map_or_else(Status::code, |_| Code::Ok));

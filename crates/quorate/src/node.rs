@@ -178,6 +178,8 @@ async fn serve(
         Ok(refused) => restart(Some(*refused), None),
         Err(error) => anyhow!(error),
     })?;
+    let copies =
+        node.config().is_standalone.then(|| crate::serve::watch_for_copies(node.config())).transpose()?;
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     signals.end_at_once.store(false, SeqCst);
     let Config { name, region, client_listen, peer_listen, .. } = node.config();
@@ -200,7 +202,7 @@ async fn serve(
         }
     };
     let refused = tokio::select! {
-        served = quorate_api::serve(node.clone(), listener, protection, ended) => served.map(|()| None)?,
+        served = quorate_api::serve(node.clone(), listener, protection, copies, ended) => served.map(|()| None)?,
         refused = node.membership().refused() => Some(refused),
     };
     signals.end_at_once.store(true, SeqCst);

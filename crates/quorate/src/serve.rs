@@ -3,19 +3,23 @@
 use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, ToSocketAddrs};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use quorate_api::Security;
+use quorate_gateway::ListFile;
 use quorate_lab::{DEFAULT_SERVE_DIR, Served};
 use quorate_node::{ClientSecurity, Config};
-use quorate_port::Listener;
+use quorate_port::{Copies, Listener, Suspects};
 
 use crate::output::print;
 
 /// A process that has been killed may hold its port for a moment longer.
 const LONGEST_EXIT: Duration = Duration::from_secs(1);
 const BACKLOG: i32 = 4096;
+/// It lies in the data folder, since a container that crashes loses every other place.
+const COMMIT_LIST: &str = "commits.list";
 
 /// Run a single node, for development and tests
 ///
@@ -84,6 +88,21 @@ pub fn run(args: Args) -> Result<()> {
     let adopt = |_: &Config| Ok(Listener::new(tokio::net::TcpListener::from_std(socket)?, bound.elapsed()));
     // The node is of use even if its output cannot be written.
     crate::node::run_until_stopped(config, security, adopt, || _ = print(welcome))
+}
+
+/// Opens the node's commit list, by which it recognizes a library's copy of a commit.
+pub fn watch_for_copies(config: &Config) -> Result<Arc<Copies>> {
+    let path = (!config.is_in_memory()).then(|| config.data.join(COMMIT_LIST));
+    let copies = Copies::new(ListFile::of_a_single_node(path.as_deref())?, Suspects::Unread);
+    let ticking = copies.clone();
+    // A tick that had to wait for other work would pass for a pause of the process.
+    std::thread::Builder::new().name("commit-list".into()).spawn(move || {
+        loop {
+            std::thread::sleep(Copies::TICK_EVERY);
+            ticking.tick();
+        }
+    })?;
+    Ok(copies)
 }
 
 fn bind(address: SocketAddr) -> Result<TcpListener> {

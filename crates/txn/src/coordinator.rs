@@ -90,6 +90,8 @@ pub enum Ending {
     AfterRollback,
     /// The read comes after a commit.
     AfterCommit,
+    /// The read comes after a commit that its log has refused.
+    AfterRefusal,
     /// The transaction has committed, so this `Rollback` or this other commit does nothing.
     HasCommitted,
     /// The commit list has failed for this reason, so nothing was sent, and the transaction never commits.
@@ -288,6 +290,7 @@ impl Coordinator {
                         && !call.handle.read_only
                         && !self.is_off(Rule::RollbackIsChecked) =>
                 {
+                    self.table.record(id, TxnStatus::Unconfirmed);
                     call.send(To::Home(home), Step::Check(home.ticket))
                 }
                 home => {
@@ -328,7 +331,9 @@ impl Coordinator {
         let unsent = Standing::Unsent { is_rolled_back: false };
         let is_covered = handle.issuer == self.issuer() && handle.begun >= self.list.complete_from();
         match (self.table.status(handle.id), list::read(&*self.list, handle.id.0)) {
-            (Some(TxnStatus::RolledBack), _) => Standing::Unsent { is_rolled_back: true },
+            (Some(TxnStatus::RolledBack | TxnStatus::Unconfirmed), _) => {
+                Standing::Unsent { is_rolled_back: true }
+            }
             (Some(TxnStatus::Abandoned), _) => unsent,
             (_, Ok(Some(record))) => Standing::Listed(record),
             (_, Ok(None)) if is_covered || self.is_off(Rule::OnlyAWholeListAcquits) => unsent,
@@ -355,10 +360,11 @@ impl Coordinator {
                 return call.send(To::Group(Some(group)), Step::Plain);
             }
             (Standing::Foreign, _) => return call.send(To::Group(None), Step::Plain),
+            (_, Ask::Rollback) if status == Some(TxnStatus::Unconfirmed) => Ending::RolledBackUnconfirmed,
             (Standing::Unsent { .. }, Ask::Rollback) => Ending::RolledBack,
             (Standing::Unsent { is_rolled_back: true }, _) => Ending::AfterRollback,
             (Standing::Unsent { .. }, _) => Ending::Aborted,
-            (_, Ask::Read(_)) if status == Some(TxnStatus::Refused) => Ending::Aborted,
+            (_, Ask::Read(_)) if status == Some(TxnStatus::Refused) => Ending::AfterRefusal,
             (_, Ask::Read(_)) => Ending::AfterCommit,
             (_, Ask::Rollback) if status == Some(TxnStatus::Refused) => Ending::RolledBack,
             (_, Ask::Rollback) if status == Some(TxnStatus::Committed) => Ending::HasCommitted,
@@ -392,7 +398,10 @@ impl Coordinator {
         Next::End(match (step, call.ask.clone()) {
             (Step::Read(_), _) => return self.hear_read(call, heard, now),
             (Step::Check(_), Ask::CommitNothing(time)) => return self.hear_check(call, heard, time),
-            (Step::Check(_), Ask::Rollback) if heard.fate == Fate::Committed => Ending::RolledBack,
+            (Step::Check(_), Ask::Rollback) if heard.fate == Fate::Committed => {
+                self.table.record(call.handle.id, TxnStatus::RolledBack);
+                Ending::RolledBack
+            }
             (Step::Check(_), Ask::Rollback) => {
                 call.unwanted = if let To::Home(home) = to { Some(home) } else { None };
                 Ending::RolledBackUnconfirmed

@@ -19,9 +19,12 @@ const IN_PROGRESS: Duration = Duration::from_secs(65);
 const PAUSES: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(15)];
 const PULSE_EVERY: Duration = Duration::from_secs(1);
 const PULSE_KEY: [u8; 16] = *b"quorate pulse v1";
+const GAPS_KEY: [u8; 16] = *b"quorate gaps  v1";
+/// Beyond this many gaps of one kind, two count as one.
+const MAX_GAPS: usize = 16;
 
 /// A time in which no answer left the gateway, by the boot clock.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Gap {
     from: Instant,
     until: Instant,
@@ -44,13 +47,21 @@ fn read(list: &dyn CommitList, content: [u8; 16]) -> Result<Option<Listing>, Str
     list::read(list, content).or_else(|_| Ok(list::read(list, content)?.map(|record| (record, None))))
 }
 
+fn span_of(gaps: &[Gap]) -> Option<Gap> {
+    Some(Gap { from: gaps.first()?.from, until: gaps.last()?.until })
+}
+
 /// When the gateway has last run, and its latest gaps. A copy is in the commit list, for the next process.
 #[derive(Serialize, Deserialize)]
 pub struct Echoes {
     seen: Instant,
-    /// One for each of [`PAUSES`].
+    /// For each of [`PAUSES`], the span of the gaps that can still cause echoes.
     gaps: [Option<Gap>; 2],
     has_stopped_in_order: bool,
+    /// Those gaps one by one, oldest first. Each `until` is put off by the length of the later gaps, in which no echo could arrive.
+    /// They have a record of their own, since earlier releases do not know them.
+    #[serde(skip)]
+    parts: [Vec<Gap>; 2],
     #[serde(skip)]
     stored: Option<Instant>,
     /// The commits that have been given up, until the list has taken that.
@@ -59,7 +70,7 @@ pub struct Echoes {
 }
 
 impl Echoes {
-    /// Echoes arrive within this time of a gap's end, or of their client's hanging up.
+    /// Echoes arrive within this time of their client's hanging up, or before the gateway has run for so long after a gap.
     pub const LASTS: Duration = Duration::from_secs(120);
     /// A commit whose answer has not been read must be [listed again](Echoes::renew) this often.
     pub const RENEW_EVERY: Duration = Duration::from_secs(45);
@@ -70,6 +81,7 @@ impl Echoes {
             seen,
             gaps: [None; 2],
             has_stopped_in_order,
+            parts: Default::default(),
             stored: None,
             unlisted: BTreeMap::new(),
         };
@@ -78,20 +90,32 @@ impl Echoes {
             // Anything that the list holds may be from the last process's last minute.
             Ok(None) | Err(_) => blank(Instant(0), false),
         };
+        let parts: [Vec<Gap>; 2] = list::read(list, GAPS_KEY).ok().flatten().unwrap_or_default();
+        for ((own, parts), span) in echoes.parts.iter_mut().zip(parts).zip(echoes.gaps) {
+            *own = if span_of(&parts) == span { parts } else { Vec::from_iter(span) };
+        }
         if !echoes.has_stopped_in_order {
             (0..PAUSES.len()).for_each(|kind| echoes.add_gap(kind, now));
         }
-        Echoes { gaps: echoes.gaps, ..blank(now, false) }
+        Echoes { gaps: echoes.gaps, parts: echoes.parts, ..blank(now, false) }
     }
 
     fn add_gap(&mut self, kind: usize, until: Instant) {
-        let earlier = self.gaps[kind].filter(|gap| self.seen < gap.until + Echoes::LASTS);
-        self.gaps[kind] = Some(Gap { from: earlier.map_or(self.seen, |gap| gap.from), until });
+        self.drop_old_gaps(kind);
+        let (parts, length) = (&mut self.parts[kind], until.since(self.seen));
+        parts.iter_mut().for_each(|gap| gap.until = gap.until + length);
+        parts.push(Gap { from: self.seen, until });
+        // The oldest is never prolonged, and the others stay evenly spread.
+        let distance = |&place: &usize| parts[place].until.since(parts[place - 2].until);
+        if let Some(place) = (2..parts.len()).min_by_key(distance).filter(|_| parts.len() > MAX_GAPS) {
+            parts[place - 1].until = parts.remove(place).until;
+        }
+        self.gaps[kind] = span_of(parts);
     }
 
-    /// The latest gap of this kind, if it can still cause echoes.
-    fn recent_gap(&self, kind: usize) -> Option<Gap> {
-        self.gaps[kind].filter(|gap| self.seen < gap.until + Echoes::LASTS)
+    fn drop_old_gaps(&mut self, kind: usize) {
+        self.parts[kind].retain(|gap| self.seen < gap.until + Echoes::LASTS);
+        self.gaps[kind] = span_of(&self.parts[kind]);
     }
 
     /// Notes that the gateway runs. Call it several times a second.
@@ -102,13 +126,17 @@ impl Echoes {
             }
         }
         self.seen = now;
-        let gaps = (0..PAUSES.len()).filter_map(|kind| self.recent_gap(kind));
+        (0..PAUSES.len()).for_each(|kind| self.drop_old_gaps(kind));
+        let gaps = self.gaps.into_iter().flatten();
         list.keep_from(gaps.map(|gap| gap.from - IN_PROGRESS).fold(now - Echoes::LASTS, Instant::min));
         while let Some(given_up) = self.unlisted.first_entry() {
             list::write(list, *given_up.key(), 0, given_up.get())?;
             given_up.remove();
         }
         if self.stored.is_none_or(|stored| now.since(stored) >= PULSE_EVERY) {
+            if self.gaps != [None; 2] {
+                list::write(list, GAPS_KEY, 0, &self.parts)?;
+            }
             list::write(list, PULSE_KEY, 0, self)?;
             self.stored = Some(now);
         }
@@ -143,7 +171,7 @@ impl Echoes {
 
     /// Whether a commit that has this `content` may be an echo, as of the last [tick](Echoes::tick).
     pub fn is_expected(&self, list: &dyn CommitList, content: [u8; 16], resends_when_late: bool) -> bool {
-        let gap = self.recent_gap(usize::from(!resends_when_late));
+        let gap = self.gaps[usize::from(!resends_when_late)];
         let may_echo = |(Record { at, is_given_up }, end): Listing| {
             let is_before_the_gap = gap.is_some_and(|gap| (gap.from - IN_PROGRESS..gap.until).contains(&at));
             if end == ONLY_FOR_VERSION_12 {
@@ -161,6 +189,17 @@ impl Echoes {
         // A record that stands for an echo must go on doing so.
         if self.admit(list, content, true, now) != Ok(true) {
             self.expect(list, content, None, now);
+        }
+    }
+
+    /// Notes that the answers to all admitted commits with this `content` have been read, so that no gap causes an echo of them.
+    pub fn acquit(&mut self, list: &mut dyn CommitList, content: [u8; 16], now: Instant) {
+        let is_given_up = |(record, _): Listing| record.is_given_up;
+        if !self.unlisted.contains_key(&content)
+            && read(list, content).is_ok_and(|it| !it.is_some_and(is_given_up))
+        {
+            // If this fails, the commit merely stays under suspicion.
+            _ = list::write(list, content, 0, &(Record { at: now, is_given_up: false }, Some(self.seen)));
         }
     }
 
@@ -266,18 +305,20 @@ mod tests {
 
     #[test]
     fn a_program_may_repeat_a_commit_unless_its_library_may_have() {
-        let calm: [&[_]; 5] = [
+        let calm: [&[_]; 7] = [
             &[],
             &[("pause", 1)],
             &[("stop", 1)],
             &[("run", 200), ("crash", 1)],
             &[("crash", 1), ("run", 121)],
+            &[("crash", 1), ("run", 100), ("crash", 1), ("run", 22)],
+            &[("pause", 30), ("run", 100), ("pause", 30), ("run", 22)],
         ];
         calm.into_iter().for_each(|events| assert_eq!(admitted_after(events), [true; 2], "{events:?}"));
         let echoing: [&[_]; 5] = [
             &[("crash", 1)],
             &[("run", 59), ("crash", 900), ("run", 119)],
-            &[("crash", 1), ("run", 100), ("crash", 1), ("run", 100)],
+            &[("crash", 1), ("run", 100), ("crash", 900), ("run", 19)],
             &[("crash", 1), ("stop", 1)],
             &[("pause", 30)],
         ];

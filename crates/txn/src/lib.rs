@@ -37,4 +37,4 @@ pub use list::CommitList;
 pub use message::{Fate, Primary, Report, Step, Ticket, id_of_check};
 pub use reads::{Reads, Seen};
 pub use rules::Rule;
-pub use table::{Full, Open, Table, TxnStatus};
+pub use table::{Full, LIFETIME, Open, Table, TxnStatus};

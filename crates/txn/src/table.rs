@@ -11,8 +11,8 @@ use rustc_hash::FxHashMap;
 
 use crate::Reads;
 
-/// Datastore's limits, in microseconds.
-const LIFETIME: u64 = 270_000_000;
+/// Datastore's limits on a transaction's life and idleness, in microseconds.
+pub const LIFETIME: u64 = 270_000_000;
 const IDLE: u64 = 60_000_000;
 
 /// The most open transactions at one worker.
@@ -77,6 +77,8 @@ pub enum TxnStatus {
     Abandoned,
     /// Its client has rolled it back.
     RolledBack,
+    /// Its client has rolled it back, and its provisional reads are not known to have been true.
+    Unconfirmed,
 }
 
 impl TxnStatus {
@@ -212,9 +214,11 @@ impl<H: Default> Table<H> {
 
     /// How a transaction has ended, if that is remembered.
     pub fn status(&self, id: TxnId) -> Option<TxnStatus> {
-        use TxnStatus::{Abandoned, Committed, Refused, RolledBack, Sent};
+        use TxnStatus::{Abandoned, Committed, Refused, RolledBack, Sent, Unconfirmed};
         let &kept = self.newer_statuses.get(&id).or_else(|| self.older_statuses.get(&id))?;
-        [Sent, Committed, Refused, Abandoned, RolledBack].into_iter().find(|status| status.doubled() == kept)
+        [Sent, Committed, Refused, Abandoned, RolledBack, Unconfirmed]
+            .into_iter()
+            .find(|status| status.doubled() == kept)
     }
 
     /// Abandons what is too old or too idle, and returns what was held for it.

@@ -23,9 +23,9 @@ def test_a_node_takes_a_librarys_put_only_if_that_never_repeats_it(library):
 
 @pytest.mark.parametrize(
     "script, is_refused",
-    [('exec "$@"', True), ('"$@"; exit', True), ('exec "$@" --list list', False), ('sleep 60 & "$@"; exit', False)],
+    [('exec "$@"', True), ('"$@"; exit', True), ('exec "$@" --list list', False), ('sleep 60 & "$@"; exit', True)],
 )
-def test_a_gateway_needs_a_list_that_outlives_it_if_its_container_ends_with_it(script, is_refused, tmp_path):
+def test_a_gateway_needs_a_list_that_outlives_it_if_its_container_is_new(script, is_refused, tmp_path):
     container = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-c"]
     gateway = [os.environ["QUORATE"], "gateway", "--nodes", NODE, "--listen", "127.0.0.1:0"]
     command = [*container, f"mount -t tmpfs none /dev/shm; {script}", "sh", *gateway]

@@ -215,7 +215,7 @@ impl Call<'_> {
         size: usize,
     ) -> Result<Outcome, Status> {
         match self.status(handle) {
-            Some(TxnStatus::RolledBack) => return Err(errors::ended("rolled back")),
+            Some(TxnStatus::RolledBack | TxnStatus::Unconfirmed) => return Err(errors::ended("rolled back")),
             Some(TxnStatus::Abandoned) => return Err(errors::not_open()),
             Some(TxnStatus::Sent | TxnStatus::Committed | TxnStatus::Refused) | None => {}
         }

@@ -102,7 +102,9 @@ impl Call<'_> {
             let answer = self.router.read(request, self.deadline).await;
             Ok(answer.map_err(|error| errors::failed_harmlessly(explain(error)))?.0)
         };
-        let (message, answers) = self.read_groups_by(reads, &left_out, asked, true, read_one).await?;
+        let note_bytes = self.room_for_note(reads.len() + left_out.len(), asked);
+        let (message, answers) =
+            self.read_groups_by(reads, (&left_out, note_bytes), asked, true, read_one).await?;
         Ok(Round(message, answers.into_iter().collect()))
     }
 }

@@ -1,8 +1,9 @@
 //! The later replies of a lookup that has deferred keys. Together with the earlier ones, they show all of each transaction or none.
 //!
 //! A reply that defers keys ends with a *note* of the states that the lookup has shown so far. The client's port keeps that, and adds it to
-//! the request for those keys. That request is read like any other. If it would then show a transaction that an earlier reply lacks, its
-//! groups are taken back to just before that. See journal/bugs/bug-4600-the-replies-of-one-read-can-show-part-of-a-transaction.md.
+//! the request for those keys. That request is read like any other. If it would then show a transaction that an earlier reply lacks, it is
+//! refused. Only a snapshot read that has carried its own note has its groups taken back to just before that instead.
+//! See journal/bugs/bug-4600-the-replies-of-one-read-can-show-part-of-a-transaction.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,6 +13,7 @@ use quorate_entity::{Period, Read, Reply, put_bytes};
 use quorate_node::Error;
 use quorate_protocol::GroupId;
 use quorate_protocol::version::Feature;
+use quorate_route::Vantage;
 use quorate_worker::{Consistency, ReadRequest, SnapshotUse};
 use tonic::{Code, Status};
 
@@ -23,6 +25,8 @@ use quorate_call::message::Message;
 use quorate_call::parts::in_slices;
 use quorate_call::prepare::NOTE_FIELD;
 
+/// The most that a note takes for one group, and for its own framing.
+const NOTED_BYTES: usize = 36;
 const GROUPS_AT_ONCE: usize = 128;
 /// No lookup has more groups. The notes of a request, which a client can forge, may name those of a few.
 const MAX_NOTED_GROUPS: usize = 4000;
@@ -43,9 +47,7 @@ fn shown_in(notes: &[Bytes]) -> Result<Shown, Status> {
         let one = postcard::from_bytes::<Shown>(note)
             .ok()
             .filter(|it| shown.len().max(it.len()) <= MAX_NOTED_GROUPS);
-        for (group, period) in
-            one.ok_or_else(|| Status::invalid_argument("the lookup has a field that is not Datastore's."))?
-        {
+        for (group, period) in one.ok_or_else(errors::foreign_field)? {
             shown.entry(group).and_modify(|it| *it = it.and(period)).or_insert(period);
         }
     }
@@ -65,6 +67,13 @@ fn limits(commits: &BTreeMap<GroupId, BTreeSet<u64>>, hidden: BTreeSet<u64>) -> 
         }
     }
     limits
+}
+
+/// The versions of each group's shared commits.
+type Commits = BTreeMap<GroupId, BTreeSet<u64>>;
+
+fn versions_in(commits: Commits) -> BTreeSet<u64> {
+    commits.into_values().flatten().collect()
 }
 
 impl Call<'_> {
@@ -89,6 +98,13 @@ impl Call<'_> {
         shown.extend(shown_by(&answers));
         let note = postcard::to_stdvec(&shown).expect("a vector grows");
         Ok(message.edited(|out| put_bytes(out, NOTE_FIELD, &[&note])))
+    }
+
+    /// The bytes that the reply to a lookup of so many groups must leave free for its note.
+    pub(super) fn room_for_note(&self, groups: usize, how: Consistency) -> usize {
+        let may_have_one = groups > 1 && !matches!(how, Consistency::At(_)) && self.knows_shared_commits();
+        let earlier = self.notes.iter().map(Bytes::len).sum::<usize>().min(MAX_NOTED_GROUPS * NOTED_BYTES);
+        if may_have_one { earlier + groups * NOTED_BYTES } else { 0 }
     }
 
     fn knows_shared_commits(&self) -> bool {
@@ -123,6 +139,10 @@ impl Call<'_> {
             if self.are_whole(&all).await? {
                 return Ok(round);
             }
+            // Only a refusal makes the port drop a note that it has guessed wrongly.
+            if !self.manner.has_carried_note && self.router.replicas().lacks_a_majority() {
+                return Err(self.torn());
+            }
             // These groups may also lack a transaction that an earlier reply has.
             drop(round);
             round = self.read_cut(reads, Consistency::Current).await?;
@@ -135,13 +155,22 @@ impl Call<'_> {
         if last.iter().all(|&(shared, _)| shared <= known_until) {
             return Ok(round);
         }
-        let missed = self
-            .shared_commits(earlier.iter().map(|(&group, period)| (group, period.until)).collect())
-            .await?;
-        let missed = BTreeSet::from_iter(missed.into_values().flatten());
+        let behind = || earlier.iter().map(|(&group, period)| (group, period.until)).collect();
+        let ahead = async |since| {
+            let groups = reads.iter().map(|it| (it.0, since)).collect();
+            self.shared_commits(groups, None).await?.ok_or_else(|| self.torn())
+        };
+        let missed = match self.shared_commits(behind(), None).await? {
+            Some(missed) => missed,
+            // An earlier group is too busy to be followed back, so it is asked only about the commits of these groups.
+            None => {
+                let among = versions_in(ahead(known_until).await?);
+                self.shared_commits(behind(), Some(&among)).await?.ok_or_else(|| self.torn())?
+            }
+        };
+        let missed = versions_in(missed);
         let Some(&first) = missed.first() else { return Ok(round) };
-        let mut limits =
-            limits(&self.shared_commits(reads.iter().map(|it| (it.0, first - 1)).collect()).await?, missed);
+        let mut limits = limits(&ahead(first - 1).await?, missed);
         limits.retain(|group, limit| answers.get(group).is_some_and(|reply| reply.version > *limit));
         if limits.is_empty() {
             return Ok(round);
@@ -152,9 +181,10 @@ impl Call<'_> {
         let Round(message, present) = round;
         drop(message);
         let round = self.read_again(reads, how, &present, &limits).await?;
-        // Any program can name the deferred keys itself. So the request may be a new lookup, which must be current (bug 5700).
+        // Any program can name the deferred keys itself. So the request may be a new lookup, which must not be shown an earlier state.
         let is_current = || round.1.iter().all(|(group, reply)| present[group].body == reply.body);
-        if how == Consistency::Snapshot || is_current() { Ok(round) } else { Err(self.torn()) }
+        let may_go_back = how == Consistency::Snapshot && self.manner.has_carried_note;
+        if may_go_back || is_current() { Ok(round) } else { Err(self.torn()) }
     }
 
     /// Makes another reply of the groups that have `answers`. Those that have `limits` are shown at these times.
@@ -173,25 +203,32 @@ impl Call<'_> {
                 self.read_or_tear(group, self.as_of(*limit.unwrap_or(&reply.version)), read).await
             }
         };
-        let (message, answers) = self.read_groups_by(reads, &left_out, how, true, read_one).await?;
+        let note_bytes = self.room_for_note(reads.len() + left_out.len(), how);
+        let (message, answers) =
+            self.read_groups_by(reads, (&left_out, note_bytes), how, true, read_one).await?;
         Ok(Round(message, answers.into_iter().collect()))
     }
 
-    /// For each of these groups, the versions of its shared commits after its time.
+    /// For each of these groups, the versions of its shared commits after its time, unless one has too many. If they are wanted only `among`
+    /// some versions, it may leave the others out.
     async fn shared_commits(
         &self,
         groups: Vec<(GroupId, u64)>,
-    ) -> Result<BTreeMap<GroupId, BTreeSet<u64>>, Status> {
+        among: Option<&BTreeSet<u64>>,
+    ) -> Result<Option<Commits>, Status> {
         let follow_back = async |(group, since)| {
             let (mut found, mut how) = (BTreeSet::new(), Consistency::Current);
-            while found.len() <= MAX_SHARED_COMMITS {
+            for _ in 0..=MAX_SHARED_COMMITS {
                 let (shared, _) = self.last_shared_commit(group, how).await?;
-                if shared <= since || !found.insert(shared) {
-                    return Ok((group, found));
+                let is_new = shared > since && found.insert(shared);
+                let next =
+                    among.map_or(shared.checked_sub(1), |among| among.range(..shared).next_back().copied());
+                match next.filter(|&next| is_new && next > since) {
+                    Some(next) => how = self.as_of(next),
+                    None => return Ok(Some((group, found))),
                 }
-                how = self.as_of(shared - 1);
             }
-            Err(self.torn())
+            Ok(None)
         };
         Ok(self.of_each(groups, follow_back).await?.into_iter().collect())
     }
@@ -202,10 +239,7 @@ impl Call<'_> {
         let reply = self
             .read_or_tear(group, how, if how == Consistency::Snapshot { read.lagging() } else { read })
             .await?;
-        Ok((
-            reply.last_shared_commit().ok_or_else(|| Status::unavailable(errors::BAD_MEMORY))?,
-            reply.version,
-        ))
+        reply.last_shared_commit().ok_or_else(|| Status::unavailable(errors::BAD_MEMORY))
     }
 
     /// The client has named no time, so a state that is no longer kept is no fault of its request.

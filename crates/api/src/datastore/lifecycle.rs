@@ -97,7 +97,10 @@ impl Call<'_> {
         let open = self.transactions.borrow_mut().close(self.key(handle), TxnStatus::RolledBack);
         if let Some(open) = open {
             if open.is_provisional && open.group.is_some() && !open.is_checked() {
+                let record = |status| self.transactions.borrow_mut().record(handle.id, status);
+                record(TxnStatus::Unconfirmed);
                 Box::pin(self.check_reads(handle, open)).await?;
+                record(TxnStatus::RolledBack);
             } else {
                 self.drop_snapshot(&open);
             }
@@ -108,6 +111,7 @@ impl Call<'_> {
         let was_told = self.status(handle) == Some(TxnStatus::Committed);
         match self.fate(handle, Patience::ToTheDeadline).await? {
             TxnStatus::Refused | TxnStatus::Abandoned | TxnStatus::RolledBack => Ok(pb::RollbackResponse {}),
+            TxnStatus::Unconfirmed => Err(errors::reads_unconfirmed()),
             TxnStatus::Committed if was_told => Err(errors::has_committed()),
             TxnStatus::Committed => Err(errors::turns_out_committed()),
             TxnStatus::Sent => Err(errors::forgotten()),
@@ -142,8 +146,9 @@ impl Call<'_> {
         };
         match status {
             TxnStatus::Sent | TxnStatus::Committed => errors::ended("asked to commit"),
-            TxnStatus::RolledBack => errors::ended("rolled back"),
-            TxnStatus::Refused | TxnStatus::Abandoned => errors::not_open(),
+            TxnStatus::RolledBack | TxnStatus::Unconfirmed => errors::ended("rolled back"),
+            TxnStatus::Refused => errors::after_refusal(),
+            TxnStatus::Abandoned => errors::not_open(),
         }
     }
 }

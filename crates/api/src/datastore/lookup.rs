@@ -4,12 +4,15 @@
 //! within it, or with how much it would need. In that case it is asked again, with that much, if that is left.
 //! A group's answer is taken whole or not at all, so it shows one state of the group. The groups that are left over
 //! are deferred, and room for their keys is set aside from the start.
+//!
+//! Groups are also left over for lack of time, work or memory, but only if the lookup's [`Manner`] allows that.
 
 use std::collections::VecDeque;
 use std::time::Instant;
 
 use futures_util::StreamExt;
 use quorate_admission::{Class, Request};
+use quorate_call::manner::{self, Manner};
 use quorate_call::message::Message;
 use quorate_call::{errors, parts::in_slices};
 use quorate_entity::{Meter, Read, Reply};
@@ -31,6 +34,8 @@ const LEAST_SHARE: usize = 16;
 /// One that has used half of its time defers the rest if it has answered that share, or this many groups. It can ask so
 /// many one after another in any region, and 1,000 groups then still take under 100 replies.
 const ENOUGH_GROUPS: usize = 16;
+/// A lookup that has run out of time once asks at least so many groups at once, however busy the node is. 1,000 groups then take 16 waves.
+const AT_ONCE_WHEN_PATIENT: usize = 64;
 
 /// A group that has not answered yet.
 struct Pending {
@@ -40,17 +45,19 @@ struct Pending {
     keys: usize,
     /// The bytes that its answer is expected to take beyond those.
     needs: usize,
+    /// It has found so many too few.
+    outgrows: Option<usize>,
 }
 
 impl Call<'_> {
     /// Protobuf merges messages that are joined end to end, so the groups' responses make one.
     ///
     /// Each group is read by `read_one`. Unless the lookup `may_defer`, it fails if it cannot answer for all. It also returns the replies
-    /// that it has joined. The groups that are `left_out` are deferred in any case.
+    /// that it has joined. The groups that are `left_out` are deferred in any case. It leaves `note_bytes` of the reply free.
     pub(super) async fn read_groups_by(
         &self,
         reads: Vec<(GroupId, Read)>,
-        left_out: &[(GroupId, Read)],
+        (left_out, note_bytes): (&[(GroupId, Read)], usize),
         how: Consistency,
         may_defer: bool,
         read_one: impl AsyncFn(GroupId, Read) -> Result<Reply, Status>,
@@ -61,12 +68,16 @@ impl Call<'_> {
             keys: read.deferred_size(),
             read,
             needs: FIRST_GUESS,
+            outgrows: None,
         };
         let mut pending: VecDeque<_> = reads.into_iter().map(pending).collect();
         let left_out = left_out.iter().map(|(_, read)| read);
         // The size of the reply if it were sent now.
         let mut size: usize =
             pending.iter().map(|one| one.keys).chain(left_out.clone().map(Read::deferred_size)).sum();
+        size += note_bytes;
+        let Manner { defers_only_for_size, is_patient, .. } = self.manner;
+        let is_worn_out = |work| work >= Meter::BATCH_WORK && !defers_only_for_size;
         let (mut bodies, mut work, mut passed_over) = (Vec::new(), 0, 0);
         // A large answer comes with a permit for its memory. The small ones need permits here, once they add up.
         let (mut permits, mut uncounted) = (Vec::new(), 0);
@@ -75,11 +86,18 @@ impl Call<'_> {
         while let Some(first) = pending.front() {
             let room = Reply::MAX_BYTES.checked_sub(size).ok_or_else(errors::lookup_too_large)?;
             let has_enough = bodies.len() >= groups.div_ceil(LEAST_SHARE).min(ENOUGH_GROUPS);
-            let is_late = may_defer && has_enough && Instant::now() >= half_time;
-            if !bodies.is_empty() && (first.needs > room || work >= Meter::BATCH_WORK || is_late) {
+            let is_late = may_defer && has_enough && !is_patient && Instant::now() >= half_time;
+            // What a group is expected to need may be too much.
+            let is_full =
+                if defers_only_for_size { first.outgrows >= Some(room) } else { first.needs > room };
+            if !bodies.is_empty() && (is_full || is_worn_out(work) || (is_late && !defers_only_for_size)) {
                 break;
             }
+            if is_late {
+                return Err(manner::out_of_time());
+            }
             let at_once = self.widen(pending.len().min(GROUPS_AT_ONCE));
+            let at_once = if is_patient { at_once.max(AT_ONCE_WHEN_PATIENT) } else { at_once };
             let (count, spare) = next_wave(&pending, at_once, room);
             if count > FREE_GROUPS {
                 let request = Request::new(Class::Forwarded, self.tenant).passing().costing(count as u64);
@@ -89,9 +107,10 @@ impl Call<'_> {
             // A lookup always returns something, or its client would ask for ever. So one group may have all the room.
             let has_all_room = bodies.is_empty() && (count == 1 || work >= Meter::BATCH_WORK);
             let ask = |one: &Pending, room| (one.group, one.read.clone().within(one.keys + room));
+            let share = |one: &Pending| room.min(one.needs + spare);
             let wave: Vec<_> = match has_all_room {
                 true => vec![ask(first, room)],
-                false => pending.range(..count).map(|one| ask(one, room.min(one.needs + spare))).collect(),
+                false => pending.range(..count).map(|one| ask(one, share(one))).collect(),
             };
             let mut replies = in_slices(wave).map(|(group, read)| read_one(group, read)).buffered(count);
             let (mut again, mut wanted, mut no_memory) = (Vec::new(), 0, None);
@@ -108,7 +127,7 @@ impl Call<'_> {
                         }
                         pending.push_back(Pending { needs, ..asked });
                     }
-                    Some(_) => again.push(Pending { needs, ..asked }),
+                    Some(_) => again.push(Pending { needs, outgrows: Some(share(&asked)), ..asked }),
                     None => {
                         size += needs;
                         uncounted += if reply.body.len() <= LARGE_REPLY { reply.body.len() } else { 0 };
@@ -125,13 +144,13 @@ impl Call<'_> {
                     }
                 }
                 // The rest of the wave would be read in vain.
-                if wanted >= room || work >= Meter::BATCH_WORK || no_memory.is_some() {
+                if wanted >= room || is_worn_out(work) || no_memory.is_some() {
                     break;
                 }
             }
             again.into_iter().rev().for_each(|one| pending.push_front(one));
             match no_memory {
-                Some(why) if !may_defer || bodies.len() * LEAST_SHARE < groups => {
+                Some(why) if !may_defer || defers_only_for_size || bodies.len() * LEAST_SHARE < groups => {
                     return Err(self.refusal(why));
                 }
                 Some(_) => break,

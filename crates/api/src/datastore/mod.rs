@@ -39,6 +39,7 @@ use bytes::Bytes;
 use prometheus::{IntGaugeVec, register_int_gauge_vec};
 use quorate_admission::{Class, Priority, Rejected, Request, TASK_BYTES};
 use quorate_call::envelope::Envelope;
+use quorate_call::manner::Manner;
 use quorate_call::message::Message;
 use quorate_call::prepare::{Action, Prepared, prepare};
 use quorate_call::{Library, MAX_INLINE_WEIGHT, Method, Part, errors, failed_harmlessly, in_progress};
@@ -117,6 +118,7 @@ struct Call<'a> {
     handle: Option<Handle>,
     /// As in [`Prepared::notes`].
     notes: Vec<Bytes>,
+    manner: Manner,
     caller: Caller,
     /// The caller's token. Without one, the caller may do anything.
     pass: Option<&'a Pass>,
@@ -332,7 +334,7 @@ impl Datastore {
     async fn execute(
         self: &Rc<Self>,
         Incoming { method, caller, bytes, tenant, deadline }: Incoming,
-        Prepared { database, handle, action, size, asks_to_begin, is_timed, notes, .. }: Prepared,
+        Prepared { database, handle, action, size, asks_to_begin, is_timed, notes, manner, .. }: Prepared,
         pass: Option<&Pass>,
         permit: Option<Permit>,
     ) -> Result<Message, Status> {
@@ -352,6 +354,7 @@ impl Datastore {
             tenant,
             handle,
             notes,
+            manner,
             caller,
             pass,
             permit,
@@ -391,6 +394,7 @@ impl Datastore {
             tenant,
             handle,
             notes: Vec::new(),
+            manner: Manner::default(),
             caller,
             pass,
             permit,

@@ -1,6 +1,7 @@
 //! A node refuses the commits that their library may send twice, since only a gateway can tell the copy from a new commit.
 //! See journal/transactions/libraries-that-repeat-commits-use-a-gateway.md.
 
+use quorate_call::Resends;
 use quorate_call::writes::Writes;
 use quorate_protocol::version::Feature;
 use tonic::Status;
@@ -13,7 +14,7 @@ impl Call<'_> {
         let (caller, config) = (&self.caller, self.node.config());
         let what = match self.handle {
             _ if caller.errand().is_some() || writes.mutations.is_empty() => return Ok(()),
-            None if caller.conduct.resends => "send a commit again whose answer was lost",
+            None if caller.conduct.resends == Resends::Surely => "send a commit again whose answer was lost",
             // A later copy of a commit that has been sent only asks what has become of it.
             Some(handle) if caller.library.reruns_without_a_rollback() && self.is_open(handle) => {
                 "run a transaction again while its node is down"

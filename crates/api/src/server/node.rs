@@ -14,7 +14,7 @@ use quorate_admission::Class;
 use quorate_call::message::Message;
 use quorate_call::{Changes, failed_harmlessly};
 use quorate_node::Node;
-use quorate_port::{Accepted, Backend, Call, Listener, MAX_LINGER, accept_until, attend};
+use quorate_port::{Accepted, Backend, Call, Copies, Listener, MAX_LINGER, accept_until, attend};
 use quorate_protocol::Tenant;
 use quorate_worker::{Admission, PerWorker};
 use tokio::task::spawn_local;
@@ -41,6 +41,8 @@ pub struct Services {
     pub atlas: Arc<Atlas>,
     routes: Router,
     guard: Guard,
+    /// Only a single node has this.
+    copies: Option<Arc<Copies>>,
     workers: PerWorker<Services>,
 }
 
@@ -49,16 +51,17 @@ pub async fn serve(
     node: Arc<Node>,
     listener: Listener,
     Protection { guard, tls }: Protection,
+    copies: Option<Arc<Copies>>,
     shutdown: impl Future<Output = ()>,
 ) -> io::Result<()> {
     let datastores = Datastore::start_all(&node, guard.keeper());
     let routes = crate::emulator::add_to(routes(node.clone(), guard.clone()), &node, &datastores);
     let services = datastores.derive({
-        let (node, atlas) = (node.clone(), Atlas::start(&node));
+        let (node, atlas, copies) = (node.clone(), Atlas::start(&node), copies.clone());
         move |datastore, workers| {
             datastore.answer_other_nodes();
             let (node, atlas, routes, guard) = (node.clone(), atlas.clone(), routes.clone(), guard.clone());
-            Rc::new(Services { node, datastore, atlas, routes, guard, workers })
+            Rc::new(Services { node, datastore, atlas, routes, guard, copies: copies.clone(), workers })
         }
     });
     let tls = Mutex::new(tls);
@@ -72,6 +75,7 @@ pub async fn serve(
         _ = accept_until(listener, size, (node.dismissal(), shutdown), MAX_LINGER, hand_over) => {}
         () = keep_certificate(&node, &tls) => {}
     }
+    copies.inspect(|copies| copies.note_stop());
     Ok(())
 }
 
@@ -103,6 +107,14 @@ impl Services {
 
 impl Backend for Services {
     type Keeper = Keeper;
+
+    fn follows_answers(&self) -> bool {
+        self.copies.is_some()
+    }
+
+    fn prevents_copies(&self) -> bool {
+        self.copies.is_none() && !self.node.config().allow_repeatable_commits
+    }
 
     fn admission(&self) -> Option<&Admission> {
         Some(self.datastore.router().worker().admission())
@@ -138,11 +150,18 @@ impl Backend for Services {
         matches!(AbortOnDropHandle::new(readiness).await, Ok(Ok(())))
     }
 
+    async fn running_time(&self) -> Option<u64> {
+        Some(self.node.running_time())
+    }
+
     fn out_of_time(&self) -> Status {
         failed_harmlessly(self.datastore.router().out_of_time())
     }
 
     async fn call(&self, call: Call<'_, Pass>) -> Result<Message, Status> {
+        if let Some(copies) = self.copies.as_ref().filter(|_| call.method.writes()) {
+            Box::pin(super::copies::admit(copies, &call)).await?;
+        }
         let Call { method, caller, request, pass, priority, deadline, .. } = call;
         self.datastore.call(method, caller, request, pass.as_ref(), priority, deadline).await
     }

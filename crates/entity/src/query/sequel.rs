@@ -85,14 +85,14 @@ impl Digest {
 }
 
 impl Listing {
-    /// Decides whether the query continues another, and if that is certain gives it that one's end. An aggregation
-    /// continues nothing.
+    /// Decides whether the query continues another. It never takes that one's end, since the cursor may be another program's. An
+    /// aggregation continues nothing.
     pub fn continued(mut self, habits: Habits) -> Listing {
         self.continuation.take_if(|rest| !rest.is_continued_by(self.limit, &self.query.end, habits));
         let is_open = !habits.hides_cursors;
         self.has_open_cursors = is_open;
-        if let Some(rest) = self.continuation.as_mut().filter(|rest| !is_open || rest.end == self.query.end) {
-            self.query.end = std::mem::replace(&mut rest.end, Edge::LAST);
+        if let Some(rest) = self.continuation.as_mut().filter(|rest| rest.end == self.query.end) {
+            rest.end = Edge::LAST;
         }
         let may_lose_its_end = !habits.repeats_the_end && self.query.end != Edge::LAST;
         self.may_lose_its_rest = is_open && (may_lose_its_end || habits.is_current);

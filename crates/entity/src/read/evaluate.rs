@@ -109,7 +109,7 @@ fn answer_from<R: Rows>(rows: &R, applied: Slot, read: &Read, meter: &Meter) -> 
         Request::Scan(scan) => plain(scan.answer(rows, read.options.group, read.options.room, meter)?)?,
         Request::Outbox(first) => plain(crate::queue::read_page(rows, *first, meter)?)?,
         Request::Underway(it) => plain(it.answer(rows, read.options.group, meter)?)?,
-        Request::LastSharedCommit => plain(super::shared_of(rows)?.to_le_bytes().into())?,
+        Request::LastSharedCommit => plain(super::shared::answer(rows, read.tenant())?)?,
         Request::Bustle(now) => plain(super::Bustle::of(rows, *now)?.0.to_le_bytes().into())?,
         Request::Check(check) => check.answer(rows, meter)?,
         Request::Listing(listing) => {

@@ -28,12 +28,9 @@ fn count_forgetting_the_end(replica: &Replica, query: pb::Query, habits: Habits)
 fn a_query_stops_at_its_end_although_its_later_requests_name_none() {
     let replica = mailbox("", 3000);
     let end_cursor = replica.results(&messages())[2199].cursor.clone();
-    for (limit, hides_cursors) in [(None, false), (Some(5000), false), (None, true)] {
+    for limit in [None, Some(5000)] {
         let query = pb::Query { end_cursor: end_cursor.clone(), limit, ..messages() };
-        assert_eq!(
-            count_forgetting_the_end(&replica, query, Habits { hides_cursors, ..Habits::default() }),
-            Some(2200)
-        );
+        assert_eq!(count_forgetting_the_end(&replica, query, Habits::default()), Some(2200));
     }
 }
 

@@ -5,7 +5,6 @@ mod retry;
 mod send;
 #[cfg(test)]
 mod tests;
-mod unread;
 
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -14,18 +13,17 @@ use std::time::Instant;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quorate_call::relay::{self, Effect, Examined, Intent, Part};
-use quorate_call::{Library, Message, Method, Naming, Order};
+use quorate_call::{Message, Method, Naming, Order};
 use quorate_entity::{pb, tenant_of};
-use quorate_port::{Caller, Delivery};
+use quorate_port::{Caller, Copies, Delivery, Suspects};
 use quorate_route::WRITE_LIFE;
 use quorate_transport::{micros_since_1970, uptime};
-use quorate_txn::{Ask, CommitList, Coordinator, Echoes, Handle, PATIENCE, Terms, To};
+use quorate_txn::{Ask, Coordinator, Handle, PATIENCE, Terms, To};
 use tonic::Status;
 
 use crate::list::List;
 pub use nodes::{Answered, Limit, Nodes, TOO_SLOW};
 use send::Call;
-use unread::{AllUnread, Unread, of_library};
 
 /// How many groups of one commit are in progress at once. Each is a call of its own at its node.
 pub(crate) const PARTS_AT_ONCE: usize = 256;
@@ -35,9 +33,8 @@ const WIDE_ABOVE: usize = 16;
 /// The state that all of a gateway's calls share.
 pub struct Calls {
     coordinator: Mutex<Coordinator>,
-    echoes: Mutex<Echoes>,
+    pub copies: Arc<Copies>,
     pub list: List,
-    unread: Mutex<AllUnread>,
     commits: relay::CommitsInProgress,
     highest: relay::HighestVersion,
     reads_provisionally: bool,
@@ -47,7 +44,7 @@ pub struct Calls {
 impl Calls {
     /// For a process that has just taken over this list.
     pub fn new(list: List, reads_provisionally: bool) -> Calls {
-        let echoes = Mutex::new(Echoes::inherit(&list, uptime()));
+        let copies = Copies::new(list.clone(), Suspects::Recent);
         let coordinator = Mutex::new(Coordinator::new(Box::new(list.clone())));
         #[cfg(feature = "sabotage")]
         coordinator.lock().switch_off(std::env::var("QUORATE_SABOTAGE").ok().and_then(|name| {
@@ -56,9 +53,8 @@ impl Calls {
         }));
         Calls {
             coordinator,
-            echoes,
+            copies,
             list,
-            unread: Mutex::default(),
             commits: Default::default(),
             highest: Default::default(),
             reads_provisionally,
@@ -70,26 +66,7 @@ impl Calls {
     pub fn tick(&self) {
         self.coordinator.lock().expire(uptime());
         self.list.lock().put_back_if_deleted();
-        // A commit that depends on this write makes it again, and fails if that does.
-        _ = self.with_echoes(Echoes::tick);
-        let due = self.unread.lock().take_due(uptime());
-        self.with_echoes(|echoes, list, now| due.into_iter().for_each(|it| echoes.renew(list, it, now)));
-    }
-
-    /// Call it when a gateway that is stopping gives no more answers. Its successor then expects copies only of the commits
-    /// whose answers have not been read.
-    pub fn note_stop(&self) {
-        self.with_echoes(|echoes, list, now| {
-            self.unread.lock().names().into_iter().for_each(|name| echoes.expect(list, name, None, now));
-            _ = echoes.stop_in_order(list, now);
-        });
-    }
-
-    fn with_echoes<T>(
-        &self,
-        act: impl FnOnce(&mut Echoes, &mut dyn CommitList, quorate_protocol::Instant) -> T,
-    ) -> T {
-        act(&mut self.echoes.lock(), &mut *self.list.lock(), uptime())
+        self.copies.tick();
     }
 
     /// Answers a client's call. It may be dropped at any time.
@@ -110,7 +87,7 @@ impl Calls {
         if needs_an_id {
             match self.draw_terms(nodes, false, end).await {
                 Ok(drawn) => terms = Some(drawn),
-                Err(why) => return Err(Box::pin(self.unless_a_copy(&order, why)).await),
+                Err(why) => return Err(Box::pin(self.unless_a_copy(&order, &caller, why)).await),
             }
         }
         let Examined {
@@ -123,7 +100,7 @@ impl Calls {
             intent,
             is_global,
             sight,
-        } = examine(&order, terms).await?;
+        } = relay::examine_order(&order, terms).await?;
         if asks_to_begin {
             // A library that loses the id does so before any gateway could see it.
             library.may_begin_with(method, caller.conduct)?;
@@ -239,13 +216,12 @@ impl Calls {
 
     /// The error of a commit that can be given no id. A copy must not hear this `denial`, which its library would pass on as
     /// the outcome of all its attempts.
-    async fn unless_a_copy(&self, order: &Order, denial: Status) -> Status {
-        let is_expected = |content| {
-            self.with_echoes(|echoes, list, now| may_be_a_copy(echoes, list, content, order.library, now))
-        };
+    async fn unless_a_copy(&self, order: &Order, caller: &Caller, denial: Status) -> Status {
         // The hash of its mutations is the same under any id.
-        match examine(order, Some(self.terms_at(0, false))).await.map(|it| it.intent) {
-            Ok(Intent::Write { content, .. }) if is_expected(content) => relay::may_be_an_echo(order.library),
+        match relay::examine_order(order, Some(self.terms_at(0, false))).await.map(|it| it.intent) {
+            Ok(Intent::Write { content, .. }) if self.copies.expects(content, caller) => {
+                relay::may_be_an_echo(order.library)
+            }
             _ => denial,
         }
     }
@@ -260,26 +236,9 @@ impl Calls {
         takes_locks: bool,
     ) -> Result<Message, Status> {
         let (library, count, replies) = (call.caller.library, parts.len(), RefCell::new(Vec::new()));
-        let followed = call.delivery.filter(|_| call.caller.conduct.resends);
-        if let Some(delivery) = followed
-            && !Unread::await_verdicts(self, content, library, delivery, call.within(WRITE_LIFE)).await
-        {
-            return Err(relay::may_be_an_echo(library));
-        }
-        // A gateway that stops must find every commit that it has admitted among the unread ones.
-        let admitted = self.with_echoes(|echoes, list, now| {
-            if may_be_a_copy(echoes, list, content, library, now) {
-                return Ok(false);
-            }
-            let admitted = echoes.admit(list, content, library.resends_when_late(), now);
-            if let (Ok(true), Some(delivery)) = (&admitted, followed) {
-                Unread::begin(self, content, library, delivery, call.deadline);
-            }
-            admitted
-        });
-        if !admitted.map_err(relay::unlisted)? {
-            return Err(relay::may_be_an_echo(library));
-        }
+        self.copies
+            .admit(content, &call.caller, call.delivery, [call.within(WRITE_LIFE), call.deadline])
+            .await?;
         let commit = async |Part { group, request, places }| {
             let _place =
                 if count > WIDE_ABOVE { Some(Box::pin(call.await_place(group)).await) } else { None };
@@ -293,30 +252,9 @@ impl Calls {
         };
         let result = relay::commit_parts(parts, || PARTS_AT_ONCE, commit).await;
         if result.as_ref().is_err_and(|failure| failure.effect() == Effect::None) {
-            followed.inspect(|delivery| delivery.waive_receipt());
+            call.delivery.inspect(|delivery| delivery.waive_receipt());
         }
         result.map_err(|failure| failure.into_status(library))?;
         relay::join(library, replies.take())
     }
-}
-
-fn may_be_a_copy(
-    echoes: &mut Echoes,
-    list: &mut dyn CommitList,
-    content: [u8; 16],
-    library: Library,
-    now: quorate_protocol::Instant,
-) -> bool {
-    _ = echoes.tick(list, now);
-    [content, of_library(content, library)]
-        .into_iter()
-        .any(|it| echoes.is_expected(list, it, library.resends_when_late()))
-}
-
-async fn examine(order: &Order, terms: Option<Terms>) -> Result<Examined, Status> {
-    let (method, library, request) = (order.method, order.library, order.request.clone());
-    if !relay::is_heavy(method, &request) {
-        return relay::examine(method, &request, library, terms);
-    }
-    relay::off_thread(move || relay::examine(method, &request, library, terms)).await?
 }

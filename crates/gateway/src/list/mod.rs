@@ -21,7 +21,7 @@ use anyhow::{Context, anyhow, ensure};
 use quorate_protocol::Instant;
 use quorate_transport::uptime;
 use quorate_txn::CommitList;
-use rustix::fs::{FallocateFlags, OFlags, fallocate};
+use rustix::fs::{FallocateFlags, MemfdFlags, OFlags, fallocate, memfd_create};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -84,6 +84,8 @@ pub struct ListFile {
     path: PathBuf,
     file: File,
     ring_bytes: u64,
+    /// No record is dropped sooner, while there is room.
+    kept_for: Duration,
     header: Header,
     /// The position and the length of each key's last record. A hash table would stop the thread whenever it grew.
     index: BTreeMap<[u8; 16], (u64, u16)>,
@@ -115,6 +117,10 @@ fn unseal<'a, T: Deserialize<'a>>(bytes: &'a [u8], position: u64) -> Option<(T, 
     Some((postcard::from_bytes(covered.get(2..).filter(|_| is_sound)?).ok()?, length))
 }
 
+fn unusable(path: &Path) -> String {
+    format!("cannot use the commit list {}. Name another file with --list", path.display())
+}
+
 fn damage() -> io::Error {
     io::Error::new(ErrorKind::InvalidData, "it is damaged")
 }
@@ -125,13 +131,31 @@ impl ListFile {
         ListFile::open_with(path, RING_BYTES)
     }
 
+    /// The list of a single node, in this file or else only in memory. It has no transactions, so it keeps only what
+    /// [`CommitList::keep_from`] asks for. A power cut can leave the file damaged, and it is then begun anew.
+    pub fn of_a_single_node(path: Option<&Path>) -> anyhow::Result<ListFile> {
+        let list = match path {
+            Some(path) => ListFile::open(path).or_else(|_| {
+                std::fs::remove_file(path).with_context(|| format!("cannot use {}", path.display()))?;
+                ListFile::open(path)
+            }),
+            None => ListFile::within(
+                memfd_create("commits", MemfdFlags::CLOEXEC)?.into(),
+                "in memory".as_ref(),
+                RING_BYTES,
+            ),
+        }?;
+        Ok(ListFile { kept_for: Duration::ZERO, kept_from: Instant(0), ..list })
+    }
+
     fn open_with(path: &Path, ring_bytes: u64) -> anyhow::Result<ListFile> {
-        let shown = path.display();
-        let unusable = || format!("cannot use the commit list {shown}. Name another file with --list");
         let mut how = File::options();
         how.read(true).write(true).create(true).mode(0o600).custom_flags(OFlags::NOFOLLOW.bits() as i32);
-        let file = how.open(path).with_context(unusable)?;
-        let about = file.metadata()?;
+        ListFile::within(how.open(path).with_context(|| unusable(path))?, path, ring_bytes)
+    }
+
+    fn within(file: File, path: &Path, ring_bytes: u64) -> anyhow::Result<ListFile> {
+        let (about, shown) = (file.metadata()?, path.display());
         ensure!(
             about.is_file() && about.uid() == rustix::process::geteuid().as_raw(),
             "the commit list {shown} is not a file of this user. Name another with --list"
@@ -160,6 +184,7 @@ impl ListFile {
             path: path.into(),
             file,
             ring_bytes,
+            kept_for: KEPT_FOR,
             header,
             index,
             next_drop,
@@ -175,7 +200,7 @@ impl ListFile {
                 )
             })?;
         }
-        list.write_header(list.header).with_context(unusable)?;
+        list.write_header(list.header).with_context(|| unusable(path))?;
         Ok(list)
     }
 
@@ -295,7 +320,7 @@ impl ListFile {
     fn add(&mut self, record: &Record) -> io::Result<()> {
         if record.written >= self.next_drop {
             let before = self.header.head;
-            self.drop_batch(self.kept_from.min(record.written - KEPT_FOR))?;
+            self.drop_batch(self.kept_from.min(record.written - self.kept_for))?;
             let is_more_due = self.header.head - before > BATCH_BYTES / 2;
             self.next_drop = if is_more_due { record.written } else { record.written + DROP_EVERY };
         }

@@ -5,13 +5,14 @@
 
 use bytes::Bytes;
 use prost::Message as _;
-use quorate_call::errors::says_it_has_ended;
+use quorate_call::errors::was_ended_by_its_client;
 use quorate_call::message::{HEADER, Message};
 use quorate_call::options::named_transaction;
 use quorate_call::prepare::NOTE_FIELD;
 use quorate_entity::pb::read_options::ConsistencyType;
 use quorate_entity::{Batch, Rest, pb, put_bytes};
-use tonic::Status;
+use quorate_txn::{Handle, LIFETIME};
+use tonic::{Code, Status};
 
 use crate::backend::{Backend, Call, PassOf};
 
@@ -68,6 +69,24 @@ fn completed(request: &Bytes, asked: &Rest) -> Bytes {
     request.into()
 }
 
+/// Whether a read in this transaction has failed so because its cursor has outlived it. A transaction that has merely been lost may still
+/// be its program's, which must not be shown another state.
+async fn is_over(backend: &impl Backend, failure: &Status, request: &[u8], transaction: &[u8]) -> bool {
+    match failure.code() {
+        _ if was_ended_by_its_client(failure) => true,
+        // This caller, or this port, cannot have begun it.
+        Code::PermissionDenied | Code::Unknown => true,
+        Code::Aborted => {
+            let begun = Handle::parse(super::database_of(request), transaction).map(|handle| handle.begun);
+            begun
+                .ok()
+                .zip(backend.running_time().await)
+                .is_some_and(|(begun, now)| now.abs_diff(begun) > LIFETIME)
+        }
+        _ => false,
+    }
+}
+
 /// A request that has left a transaction which is still open is either that one's next batch, or a new query that must be current. So it
 /// is read in the transaction, whose commit then checks it, and is answered only if a current read bears that out.
 pub async fn call<B: Backend>(backend: &B, call: Call<'_, PassOf<B>>) -> Result<Message, Status> {
@@ -76,8 +95,8 @@ pub async fn call<B: Backend>(backend: &B, call: Call<'_, PassOf<B>>) -> Result<
         backend.call(Call { request: completed(&call.request, asked), ..call.clone() }).await
     };
     let Some(transaction) = left else { return ask(&asked).await };
-    let within = match ask(&Rest { transaction, ..asked.clone() }).await {
-        Err(why) if says_it_has_ended(&why) => return ask(&asked).await,
+    let within = match ask(&Rest { transaction: transaction.clone(), ..asked.clone() }).await {
+        Err(why) if is_over(backend, &why, &call.request, &transaction).await => return ask(&asked).await,
         answer => answer?,
     };
     let [within, current] =

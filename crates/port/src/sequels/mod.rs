@@ -3,10 +3,15 @@
 
 mod batches;
 mod deferred;
+mod notes;
 mod strays;
+mod variants;
+mod whole;
 
 use futures_util::FutureExt;
 use quorate_call::options::named_transaction;
+use quorate_call::prepare::contents_of;
+use quorate_call::request::{DATABASE_FIELD, PROJECT_FIELD};
 use quorate_call::{Library, Message, Method};
 use tonic::Status;
 
@@ -21,12 +26,8 @@ pub fn call<'a, B: Backend>(
         _ if follows_batches(call.method, call.caller.library) => {
             Box::pin(batches::call(backend, call)).left_future().left_future()
         }
-        Method::Lookup
-            if call.caller.conduct.leaves_long_lookups && named_transaction(&call.request).is_some() =>
-        {
-            Box::pin(strays::call(backend, call)).right_future().left_future()
-        }
-        _ => with_notes(backend, call).right_future(),
+        Method::Lookup => Box::pin(look_up(backend, call)).right_future().left_future(),
+        _ => backend.call(call).right_future(),
     }
 }
 
@@ -36,18 +37,30 @@ pub fn follows_batches(method: Method, library: Library) -> bool {
 }
 
 /// Gives a lookup the notes of the one whose keys it asks for. What this returns must see the answer.
-pub fn begin_lookup<P>(call: &mut Call<P>) -> Option<deferred::Lookup> {
+pub fn begin_lookup<P>(call: &mut Call<P>) -> Result<Option<deferred::Lookup>, Status> {
     (call.method == Method::Lookup)
         .then(|| deferred::Lookup::begin(call.caller.library, call.caller.conduct, &mut call.request))
+        .transpose()
 }
 
-fn with_notes<'a, B: Backend>(
-    backend: &'a B,
-    mut call: Call<'a, PassOf<B>>,
-) -> impl Future<Output = Result<Message, Status>> {
-    let lookup = begin_lookup(&mut call);
-    backend.call(call).then(async |answer| match lookup {
-        Some(lookup) => lookup.end(answer).await,
-        None => answer,
+async fn look_up<B: Backend>(backend: &B, mut call: Call<'_, PassOf<B>>) -> Result<Message, Status> {
+    let conduct = call.caller.conduct;
+    let lookup = deferred::Lookup::begin(call.caller.library, conduct, &mut call.request)?;
+    let request = call.request.clone();
+    lookup.end(
+        if conduct.returns_keys_whole || contents_of(&request, deferred::KEYS_FIELD).nth(1).is_none() {
+            backend.call(call).await
+        } else if conduct.leaves_long_lookups && named_transaction(&request).is_some() {
+            Box::pin(strays::call(backend, call)).await
+        } else {
+            Box::pin(whole::call(backend, &mut call, &request)).await
+        },
+    )
+}
+
+/// The project and the database that an encoded request names.
+fn database_of(request: &[u8]) -> [&str; 2] {
+    [PROJECT_FIELD, DATABASE_FIELD].map(|field| {
+        contents_of(request, field).last().and_then(|it| str::from_utf8(it).ok()).unwrap_or_default()
     })
 }

@@ -1,9 +1,13 @@
 //! Provisional reads mean nothing until their commit has succeeded, and only those who ask get them.
 
+use prost::Message;
+use quorate_entity::pb;
 use quorate_lab::{Fault, NodeInfo};
 use tonic::Code;
 
 use crate::calls::{Client, add, code};
+use crate::commits::JAVA;
+use crate::over_http::post;
 use crate::security::Secure;
 
 /// What a commit without mutations gets after its read has been overtaken.
@@ -39,7 +43,7 @@ async fn only_what_is_current_commits(client: &Client, path: &str) {
             client.commit(None, &[add(path, 1)]).await.unwrap();
         }
         assert_eq!(code(client.rollback(transaction).await), expected);
-        assert_eq!(code(client.rollback(transaction).await), Code::Ok);
+        assert_eq!(code(client.rollback(transaction).await), expected, "a library may ask again");
         assert_eq!(code(client.commit(Some(transaction), &[add(path, 100)]).await), Code::InvalidArgument);
     }
     assert_eq!(client.get(None, path).await.unwrap(), 3);
@@ -56,13 +60,21 @@ async fn a_token_or_a_gateway_gets_provisional_reads_only_by_asking() {
     let (running, home) = (&secure.running, &secure.running.nodes[0]);
     assert!(running.command("token list").contains("write,provisional-reads"));
     let endpoint = running.demo.gateways().await.unwrap().remove(0).endpoint;
-    let gateway = Client::plain(&NodeInfo { endpoint, ..home.clone() });
+    let at_gateway = NodeInfo { endpoint, ..home.clone() };
+    let gateway = Client::plain(&at_gateway);
     let (unasked, (), ()) = tokio::join!(
         commit_after_a_stale_read(&strict, "strict"),
         only_what_is_current_commits(&asking, "token"),
         only_what_is_current_commits(&gateway, "gateway"),
     );
     assert_eq!(unasked, Code::Ok);
+
+    // Java's library would repeat the call for half a minute after ABORTED.
+    let transaction = gateway.begin().await.unwrap();
+    gateway.get(Some(&transaction), "java").await.unwrap();
+    gateway.commit(None, &[add("java", 1)]).await.unwrap();
+    let rollback = pb::RollbackRequest { transaction, ..Default::default() }.encode_to_vec();
+    assert_eq!(code(post(&at_gateway, "rollback", JAVA, &rollback).await), Code::FailedPrecondition);
 
     // Bug 101. The node may not have noticed yet that it is cut off, but nothing that it shows can commit.
     let transaction = &asking.begin().await.unwrap();

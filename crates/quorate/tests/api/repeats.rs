@@ -4,6 +4,8 @@ use prost::Message;
 use quorate_entity::pb;
 use quorate_entity::pb::commit_request::{Mode, TransactionSelector};
 use quorate_lab::NodeInfo;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tonic::{Code, Status};
 
 use crate::Running;
@@ -15,7 +17,8 @@ use crate::over_http::post;
 use crate::retries::RUBY;
 
 const OLD_PHP: &str = "gl-php/8.2.7 gccl/1.34.2 gapic/1.34.2 gax/1.36.0 grpc/1.65.0";
-const PHP: &str = "gl-php/8.2.7 gccl/2.4.3 gapic/2.4.3 gax/1.38.0 grpc/1.65.0";
+const PHP: &str = "gl-php/8.2.37 gapic/2.4.3 gax/1.52.2 grpc/ rest/1.52.2 pb/+n";
+const DISCOVERY: &str = "gdcl/2.205.0 gl-python/3.11.7";
 const WAYS: [&str; 3] = ["outside a transaction", "single-use", "begun"];
 
 /// A demo whose nodes take every library's commits.
@@ -36,11 +39,36 @@ async fn count(at: &NodeInfo, home: &NodeInfo, library: &str, way: &str) -> Resu
     post(at, "commit", library, &request.encode_to_vec()).await.map(drop)
 }
 
+/// libcurl repeats a request only on a connection that has been kept open.
+async fn keeps_the_connection(at: &NodeInfo, library: &str) -> bool {
+    let request = format!(
+        "POST /v1/projects/demo:lookup HTTP/1.1\r\nHost: {}\r\nX-Goog-Api-Client: {library}\r\n\
+         Content-Type: application/x-protobuf\r\nContent-Length: 0\r\n\r\n",
+        at.endpoint
+    );
+    let (mut socket, mut head) = (TcpStream::connect(&at.endpoint).await.unwrap(), String::new());
+    socket.write_all(request.as_bytes()).await.unwrap();
+    while !head.ends_with("\r\n\r\n") {
+        head.push(socket.read_u8().await.unwrap().into());
+    }
+    !head.contains("connection: close")
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_refuses_exactly_the_commits_that_their_library_may_repeat_and_a_gateway_takes_them() {
     let (running, gateways) = crate::through_gateways::start().await;
     let (node, home, gateway, mut taken) = (&running.nodes[0], &running.nodes[1], &gateways[0], 0);
-    let libraries = [(JAVA, 3), (GO, 2), (OLD_PHP, 2), (PHP, 0), (RUBY, 0), (PYTHON, 0), (NODE, 0), ("", 0)];
+    let libraries = [
+        (JAVA, 3),
+        (GO, 2),
+        (OLD_PHP, 2),
+        (PHP, 2),
+        (DISCOVERY, 2),
+        (RUBY, 0),
+        (PYTHON, 0),
+        (NODE, 0),
+        ("", 0),
+    ];
     for (library, refused_ways) in libraries {
         for (place, way) in WAYS.into_iter().enumerate() {
             patiently(async || count(gateway, gateway, library, way).await).await.unwrap();
@@ -56,6 +84,9 @@ async fn a_node_refuses_exactly_the_commits_that_their_library_may_repeat_and_a_
         }
     }
     assert_eq!(Client::plain(node).get(None, &node.name).await.unwrap(), taken);
+    for (at, library, expected) in [(node, "curl", false), (node, PYTHON, true), (gateway, "curl", true)] {
+        assert_eq!(keeps_the_connection(at, library).await, expected, "{library}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -65,4 +96,5 @@ async fn a_setting_lets_a_node_take_them() {
     for way in WAYS {
         patiently(async || count(node, node, JAVA, way).await).await.unwrap();
     }
+    assert!(keeps_the_connection(node, "curl").await);
 }

@@ -2,7 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use quorate_lab::{DemoOptions, Fault};
+use prost::Message;
+use quorate_entity::pb;
+use quorate_lab::{DemoOptions, Fault, NodeInfo};
 use tokio::time::sleep;
 use tonic::Code;
 
@@ -10,6 +12,7 @@ use crate::Running;
 use crate::calls::{Client, add, code, key};
 use crate::expensive::patiently;
 use crate::holding::{HEADERS, Raw, lookup};
+use crate::over_http::post;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -198,15 +201,22 @@ async fn a_rollback_ends_before_javas_client_stops_waiting() {
 
 /// The node has room to ask only one group at a time, and each needs a majority's answer.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_lookup_defers_the_groups_that_it_has_no_time_for() {
-    let running =
-        Running::start(|it| it.settings = vec!["max_requests=4".into(), "readers=none".into()]).await;
+async fn a_lookup_defers_the_groups_that_it_has_no_time_for_only_if_its_caller_carries_a_note() {
+    let settings = vec!["max_requests=4".into(), "readers=none".into()];
+    let running = Running::start(|it| (it.settings, it.gateways) = (settings, true)).await;
     let (node, keys) = (&running.nodes[0], Vec::from_iter((0..48).map(|group| key(&group.to_string()))));
     running.demo.inject(Fault::Slow { region: node.region, ms: 200 }).await.unwrap();
-    let client = Client::plain(node);
-    let reply = patiently(async || client.lookup(keys.clone()).await).await.unwrap();
-    assert!(!reply.missing.is_empty() && !reply.deferred.is_empty());
-    assert_eq!(reply.missing.len() + reply.deferred.len(), keys.len());
+    let gateway =
+        NodeInfo { endpoint: running.demo.gateways().await.unwrap().remove(0).endpoint, ..node.clone() };
+    let request = pb::LookupRequest { keys: keys.clone(), ..Default::default() }.encode_to_vec();
+    let deferred = async |at, library| {
+        let reply = patiently(async || post(at, "lookup", library, &request).await).await.unwrap();
+        let reply = pb::LookupResponse::decode(reply).unwrap();
+        assert!(!reply.missing.is_empty() && reply.missing.len() + reply.deferred.len() == keys.len());
+        reply.deferred.len()
+    };
+    assert!(deferred(node, crate::commits::JAVA).await > 0);
+    assert_eq!([deferred(node, crate::retries::RUBY).await, deferred(&gateway, "").await], [0; 2]);
 }
 
 /// Bug 733. One group at a time, a sixteenth of them would take longer than a read may.

@@ -1,6 +1,7 @@
 //! Requests that go on from the cursor of an unfinished batch, and that a node cannot tell from others.
 
 mod entering;
+mod guesses;
 mod libraries;
 mod transfers;
 mod unexamined;

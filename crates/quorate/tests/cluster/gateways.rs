@@ -3,6 +3,7 @@
 mod like_a_node;
 mod lost_answers;
 mod relay;
+mod single_node;
 
 use std::path::Path;
 use std::process::Stdio;

@@ -125,7 +125,7 @@ impl World {
         }
         let is_relayed = ending == Some(Ending::AsHeard);
         match (&ending, &call.ask, last.fate) {
-            (Some(Ending::Aborted | Ending::RolledBackUnconfirmed), ..) => {
+            (Some(Ending::Aborted | Ending::AfterRefusal | Ending::RolledBackUnconfirmed), ..) => {
                 work.denial = Some("was told ABORTED")
             }
             (Some(Ending::RolledBack | Ending::AfterRollback), ..) => work.denial = Some("was rolled back"),

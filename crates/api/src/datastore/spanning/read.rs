@@ -129,7 +129,7 @@ impl Call<'_> {
                 [(group, read)] => self.only_reply(read_one(*group, read.clone()).await?, how)?,
                 _ => {
                     let (message, replies) =
-                        self.read_groups_by(reads.clone(), &[], how, may_defer, read_one).await?;
+                        self.read_groups_by(reads.clone(), (&[], 0), how, may_defer, read_one).await?;
                     (message, Period::of(replies.iter().map(|(_, reply)| reply)))
                 }
             };

@@ -55,12 +55,13 @@ enum Field {
     Authority,
     ContentType,
     Te,
+    Agent,
     Authorization,
     Timeout { tenths: usize },
 }
 
 impl Field {
-    const COUNT: usize = 8 + TABLED_TIMEOUTS;
+    const COUNT: usize = 9 + TABLED_TIMEOUTS;
 
     fn number(self) -> usize {
         match self {
@@ -69,7 +70,8 @@ impl Field {
             Field::ContentType => 5,
             Field::Te => 6,
             Field::Authorization => 7,
-            Field::Timeout { tenths } => 8 + tenths,
+            Field::Agent => 8,
+            Field::Timeout { tenths } => 9 + tenths,
         }
     }
 
@@ -83,6 +85,7 @@ impl Field {
             Field::Authority => (":authority", origin.authority.clone()),
             Field::ContentType => ("content-type", "application/grpc".into()),
             Field::Te => ("te", "trailers".into()),
+            Field::Agent => ("user-agent", "quorate-bench".into()),
             Field::Authorization => ("authorization", origin.authorization.clone().unwrap_or_default()),
             Field::Timeout { tenths } => ("grpc-timeout", format!("{tenths}00m")),
         }
@@ -136,7 +139,9 @@ impl Encoder {
         self.integer(0x80, 7, METHOD_POST);
         self.integer(0x80, 7, if origin.is_secure { SCHEME_HTTPS } else { SCHEME_HTTP });
         let timeout = Field::Timeout { tenths: (left.as_millis() as usize / 100).max(1) };
-        for field in [Field::Path(method), Field::Authority, Field::ContentType, Field::Te, timeout] {
+        for field in
+            [Field::Path(method), Field::Authority, Field::ContentType, Field::Te, Field::Agent, timeout]
+        {
             self.field(field, origin);
         }
         if origin.authorization.is_some() {

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use prost::Message;
 use prost::bytes::Bytes;
 use tempfile::TempDir;
 use tonic::{Code, Result};
 
-use super::libraries::{GO, JAVA, Library, entities, is_unfinished};
+use super::libraries::{GO, JAVA, Library, NODE, WholeKeys, entities, is_unfinished};
 use crate::build::{filler, int, mutation};
 use crate::client::pb::read_options::{ConsistencyType, ReadConsistency};
 use crate::client::{Client, integer, key, pb, write};
@@ -14,12 +15,12 @@ use crate::open::{all_of, connect, insist, outside_a_transaction, three_regions}
 use crate::serve::Server;
 use crate::spanning::set;
 
-const EVENTUAL: Option<ConsistencyType> =
+pub const EVENTUAL: Option<ConsistencyType> =
     Some(ConsistencyType::ReadConsistency(ReadConsistency::Eventual as i32));
 /// A reply has room for three of these accounts at most.
 const ACCOUNTS: i64 = 9;
 
-fn account(number: i64, balance: i64) -> pb::Mutation {
+pub fn account(number: i64, balance: i64) -> pb::Mutation {
     let properties = [("balance", int(balance)), ("rank", int(number)), ("a", filler(1_040_000))];
     write(pb::Entity {
         key: Some(key(&[("Account", number)])),
@@ -31,11 +32,15 @@ fn close(number: i64) -> pb::Mutation {
     mutation(pb::mutation::Operation::Delete(key(&[("Account", number)])))
 }
 
-fn balances(accounts: impl IntoIterator<Item = pb::Entity>) -> BTreeMap<i64, i64> {
+pub fn balances(accounts: impl IntoIterator<Item = pb::Entity>) -> BTreeMap<i64, i64> {
     accounts
         .into_iter()
         .map(|it| (integer(&it.properties["rank"]), integer(&it.properties["balance"])))
         .collect()
+}
+
+fn found_in(reply: &WholeKeys) -> Vec<pb::EntityResult> {
+    reply.found_or_options.iter().map(|it| Message::decode(&it[..]).unwrap()).collect()
 }
 
 /// The balances if these have changed.
@@ -61,7 +66,7 @@ struct Begun<'a> {
     library: Library<'a>,
     how: Option<ConsistencyType>,
     query: Option<(pb::Query, pb::QueryResultBatch)>,
-    lookup: pb::LookupResponse,
+    lookup: WholeKeys,
 }
 
 impl<'a> Begun<'a> {
@@ -75,9 +80,10 @@ impl<'a> Begun<'a> {
             ..all_of("Account")
         };
         let shown = if let Way::ByKeys = way {
-            let keys = Vec::from_iter((1..=ACCOUNTS).map(|number| key(&[("Account", number)])));
-            begun.lookup = insist(async || library.lookup(how.clone(), keys.clone()).await).await;
-            begun.lookup.found.clone()
+            let keys =
+                Vec::from_iter((1..=ACCOUNTS).map(|number| key(&[("Account", number)]).encode_to_vec()));
+            begun.lookup = insist(async || library.lookup_whole(how.clone(), keys.clone()).await).await;
+            found_in(&begun.lookup)
         } else {
             let first = insist(async || library.batch(how.clone(), query.clone()).await).await;
             assert!(is_unfinished(&first));
@@ -95,10 +101,10 @@ impl<'a> Begun<'a> {
         if let Some((query, first)) = query {
             return library.follow(how, &query, first).await.map(balances).map_err(|it| it.code());
         }
-        let mut found = balances(entities(reply.found));
-        while !reply.deferred.is_empty() {
-            reply = library.lookup(how.clone(), reply.deferred).await.map_err(|it| it.code())?;
-            found.extend(balances(entities(reply.found)));
+        let mut found = balances(entities(found_in(&reply)));
+        while !reply.keys.is_empty() {
+            reply = library.lookup_whole(how.clone(), reply.keys).await.map_err(|it| it.code())?;
+            found.extend(balances(entities(found_in(&reply))));
         }
         Ok(found)
     }
@@ -239,21 +245,11 @@ fn without_session(cursor: &[u8], place: usize) -> Bytes {
     [position, &postcard::to_stdvec(&sessions).unwrap(), tail, length].concat().into()
 }
 
-/// A lookup's reply and request, with keys that keep the fields which their library does not know.
-#[derive(prost::Message)]
-struct WholeKeys {
-    #[prost(bytes = "vec", repeated, tag = "3")]
-    keys: Vec<Vec<u8>>,
-}
-
 /// The request after the first reply goes to another node, which remembers nothing of that.
 async fn transfer_before_a_sequel_elsewhere(library: &str) -> bool {
-    use prost::Message;
-
     let rig = three_regions(|_| {}).await;
     let look_up = |node: usize, keys: Vec<Vec<u8>>| {
-        let request = pb::LookupRequest { project_id: "test".into(), ..Default::default() };
-        let body = [request.encode_to_vec(), WholeKeys { keys }.encode_to_vec()].concat();
+        let body = WholeKeys { keys, ..Default::default() }.encode_to_vec();
         let post = ureq::post(format!("http://{}/v1/projects/test:lookup", rig.nodes[node].endpoint))
             .header("content-type", "application/x-protobuf")
             .header("x-goog-api-client", library);
@@ -277,6 +273,6 @@ async fn keys_that_carry_their_note_show_a_transfer_to_another_node() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "known issue 4600:")]
 async fn known_issue_4600_another_node_notices_a_transfer_across_the_replies_of_nodes_library() {
-    let is_refused = transfer_before_a_sequel_elsewhere("gl-node/20.20.2 gccl/10.0.0").await;
+    let is_refused = transfer_before_a_sequel_elsewhere(NODE).await;
     assert!(is_refused, "known issue 4600: the lookup has shown a credit without its debit");
 }

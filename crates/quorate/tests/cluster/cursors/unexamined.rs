@@ -3,11 +3,11 @@
 use tempfile::TempDir;
 use tonic::Code;
 
-use super::libraries::{GO, Library, PHP, RUBY, entities, is_unfinished};
+use super::libraries::{GO, Library, NODE, PHP, RUBY, entities, is_unfinished};
 use crate::build::{Op, filter, value};
 use crate::client::pb::read_options::{ConsistencyType, ReadConsistency};
-use crate::client::{Client, key, pb, put_noise, upsert};
-use crate::open::all_of;
+use crate::client::{Client, integer, key, pb, put_noise, upsert};
+use crate::open::{all_of, connect, outside_a_transaction};
 use crate::serve::Server;
 
 fn item(number: i64) -> pb::Key {
@@ -104,6 +104,75 @@ async fn a_batch_that_has_left_its_transaction_is_still_checked_by_its_commit() 
     client.commit(None, vec![upsert(item(1400))]).await.unwrap();
     assert_eq!(ruby.follow(None, &query, first.clone()).await.unwrap_err().code(), Code::Aborted);
     assert_eq!(Library(&server.address, GO).follow(None, &query, first).await.unwrap().len(), 2500);
+}
+
+#[tokio::test]
+async fn a_batch_does_not_leave_a_read_only_transaction_that_has_been_lost() {
+    let (server, client, folder) = with_items(1500).await;
+    let mode = Some(pb::transaction_options::Mode::ReadOnly(Default::default()));
+    let transaction = client.begin_with(pb::TransactionOptions { mode }).await.unwrap();
+    let within = Some(ConsistencyType::Transaction(transaction));
+    let first = Library(&server.address, RUBY).batch(within, of_the_box()).await.unwrap();
+    client.commit(None, vec![upsert(item(1400))]).await.unwrap();
+    drop(server);
+    let server = Server::start(folder.path(), &[]);
+    let rest = Library(&server.address, RUBY).follow(None, &of_the_box(), first).await;
+    assert_eq!(rest.map(|it| it.len()).map_err(|it| it.code()), Err(Code::Aborted));
+}
+
+#[tokio::test]
+async fn a_query_from_another_librarys_cursor_does_not_stop_at_that_querys_end() {
+    let (server, _, _folder) = with_items(3000).await;
+    let (ruby, node) = (Library(&server.address, RUBY), Library(&server.address, NODE));
+    let end_cursor = node
+        .batch(None, pb::Query { offset: 2499, limit: Some(1), ..of_the_box() })
+        .await
+        .unwrap()
+        .end_cursor;
+    let ended = pb::Query { end_cursor, ..of_the_box() };
+    let first = node.batch(None, ended.clone()).await.unwrap();
+    assert_eq!(node.follow(None, &ended, first.clone()).await.unwrap().len(), 2500);
+    assert_eq!(node.follow(None, &of_the_box(), first).await.unwrap().len(), 3000);
+    assert_eq!(
+        ruby.follow(None, &ended, ruby.batch(None, ended.clone()).await.unwrap()).await.unwrap().len(),
+        2500
+    );
+}
+
+#[tokio::test]
+async fn an_aggregation_without_a_database_counts_the_one_that_its_header_names() {
+    use pb::aggregation_query::aggregation::Operator;
+    let (server, _, _folder) = with_items(7).await;
+    let commit = outside_a_transaction((1..=3).map(|it| upsert(item(it))).collect()).into_inner();
+    connect(&server.address)
+        .commit(pb::CommitRequest { database_id: "second".into(), ..commit })
+        .await
+        .unwrap();
+    let count = pb::aggregation_query::Aggregation {
+        alias: "n".into(),
+        operator: Some(Operator::Count(Default::default())),
+    };
+    let query_type = Some(pb::aggregation_query::QueryType::NestedQuery(of_the_box()));
+    let query = pb::AggregationQuery { aggregations: vec![count], query_type };
+    for (prefix, expected) in [("", 7), ("/databases/", 7), ("/databases/second", 3)] {
+        let query_type = Some(pb::run_aggregation_query_request::QueryType::AggregationQuery(query.clone()));
+        let mut request = tonic::Request::new(pb::RunAggregationQueryRequest {
+            project_id: "test".into(),
+            query_type,
+            ..Default::default()
+        });
+        request
+            .metadata_mut()
+            .insert("google-cloud-resource-prefix", format!("projects/test{prefix}").parse().unwrap());
+        let batch = connect(&server.address)
+            .run_aggregation_query(request)
+            .await
+            .unwrap()
+            .into_inner()
+            .batch
+            .unwrap();
+        assert_eq!(integer(&batch.aggregation_results[0].aggregate_properties["n"]), expected, "{prefix}");
+    }
 }
 
 #[tokio::test]

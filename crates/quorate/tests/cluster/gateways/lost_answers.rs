@@ -15,37 +15,41 @@ use crate::client::upsert;
 
 /// Each library's user agent, and its name for itself.
 type Library = [&'static str; 2];
-const GO: Library = ["grpc-go/1.80.0", "gl-go/1.25.0 gccl/1.29.0"];
+pub const GO: Library = ["grpc-go/1.80.0", "gl-go/1.25.0 gccl/1.29.0"];
 const NDB: Library = ["google-cloud-ndb/2.7.1", "cred-type/u"];
 const JAVA: Library = ["grpc-java-netty/1.76.0", "gl-java/17.0.15 gccl/2.37.0"];
 const OLD_PHP: Library = ["grpc-php/1.65.0", "gl-php/8.2.7 gccl/1.34.2"];
+const PLAIN_JAVA: Library = ["grpc-java-netty/1.76.0", ""];
+const DISCOVERY: Library = ["httplib2", "gdcl/2.205.0 gl-python/3.11.7"];
+pub const UNKNOWN: Library = ["curl/7.88.1", ""];
 const MOMENT: Duration = Duration::from_millis(300);
 
 /// One gRPC connection of a library.
 #[derive(Clone)]
-struct Program(DatastoreClient<Channel>, Library);
+pub struct Program(DatastoreClient<Channel>, Library);
 
 impl Program {
-    fn new(endpoint: &str, library: Library) -> Program {
+    pub fn new(endpoint: &str, library: Library) -> Program {
         let endpoint = Endpoint::new(format!("http://{endpoint}")).unwrap().user_agent(library[0]).unwrap();
         Program(DatastoreClient::new(endpoint.connect_lazy()), library)
     }
 
-    fn commit(&self, mutations: Vec<pb::Mutation>) -> JoinHandle<Result<(), Status>> {
+    pub fn commit(&self, mutations: Vec<pb::Mutation>) -> JoinHandle<Result<(), Status>> {
         let (mode, project_id) = (pb::commit_request::Mode::NonTransactional.into(), "test".into());
         let mut request =
             tonic::Request::new(pb::CommitRequest { project_id, mode, mutations, ..Default::default() });
-        request.metadata_mut().insert("x-goog-api-client", self.1[1].parse().unwrap());
+        let name = if self.1[1].is_empty() { "x-goog-request-params" } else { "x-goog-api-client" };
+        request.metadata_mut().insert(name, self.1[1].parse().unwrap());
         let mut stub = self.0.clone();
         tokio::spawn(async move { stub.commit(request).await.map(drop) })
     }
 
-    async fn count(&self, tally: i64) -> Result<(), Status> {
+    pub async fn count(&self, tally: i64) -> Result<(), Status> {
         self.commit(vec![increment(tally)]).await.unwrap()
     }
 }
 
-fn increment(tally: i64) -> pb::Mutation {
+pub fn increment(tally: i64) -> pb::Mutation {
     let one = pb::Value { value_type: Some(pb::value::ValueType::IntegerValue(1)), ..Default::default() };
     let transform_type = Some(pb::property_transform::TransformType::Increment(one));
     let property_transforms = vec![pb::PropertyTransform { property: "count".into(), transform_type }];
@@ -57,7 +61,7 @@ fn increment(tally: i64) -> pb::Mutation {
 }
 
 #[track_caller]
-fn assert_taken_for_a_copy(told: Result<(), Status>) {
+pub fn assert_taken_for_a_copy(told: Result<(), Status>) {
     let told = told.expect_err("the copy has applied");
     assert!(told.code() != Code::Unavailable && told.message().contains("same mutations"), "{told}");
 }
@@ -129,7 +133,7 @@ async fn a_copy_after_a_broken_connection_does_not_apply_even_if_it_overtakes_th
     let insert =
         [pb::Mutation { operation: Some(pb::mutation::Operation::Insert(taken)), ..Default::default() }];
     scene.rig.client(Region::UsEast).commit(None, insert.to_vec()).await.unwrap();
-    for library in [GO, NDB, JAVA, OLD_PHP] {
+    for library in [GO, NDB, JAVA, OLD_PHP, PLAIN_JAVA, DISCOVERY, UNKNOWN] {
         for (holder, others, overtakes) in [
             (&scene.before, &[][..], false),
             (&scene.before, &[], true),
@@ -151,6 +155,15 @@ async fn a_copy_after_a_broken_connection_does_not_apply_even_if_it_overtakes_th
             assert_eq!(scene.count(tally).await, 1);
         }
     }
+}
+
+#[tokio::test]
+async fn java_without_its_name_is_told_of_a_doubt_with_a_code_that_it_does_not_retry() {
+    let scene = Scene::new().await;
+    let program = scene.relayed(PLAIN_JAVA).await;
+    scene.behind.pass_answers(false);
+    let told = scene.apply(&program, 1, &[]).await.await.unwrap();
+    assert_eq!(told.unwrap_err().code(), Code::Unknown);
 }
 
 /// Bug 3450.
@@ -269,7 +282,7 @@ async fn an_application_that_stands_still_with_large_replies_due_gets_the_answer
 #[tokio::test]
 async fn equal_commits_apply_side_by_side_and_after_their_programs_own_cancellation() {
     let scene = Scene::new().await;
-    for (tally, library) in (1..).zip([GO, NDB, JAVA]) {
+    for (tally, library) in (1..).zip([GO, NDB, JAVA, UNKNOWN]) {
         let programs = [(); 3].map(|()| Program::new(&scene.endpoint, library));
         for _ in 0..3 {
             let told = join_all(programs.iter().cycle().take(9).map(|program| program.count(tally))).await;
@@ -277,7 +290,7 @@ async fn equal_commits_apply_side_by_side_and_after_their_programs_own_cancellat
         }
         assert_eq!(scene.count(tally).await, 27);
     }
-    for (tally, library) in (4..).zip([GO, NDB]) {
+    for (tally, library) in (5..).zip([GO, NDB, UNKNOWN]) {
         let program = Program::new(&scene.endpoint, library);
         scene.behind.pass_answers(false);
         let call = scene.apply(&program, tally, &[]).await;

@@ -1,6 +1,6 @@
 //! The commits without an id whose answers their clients have not read yet.
 //!
-//! Some libraries send such a commit again when their connection breaks, and Java's also when it times out. So their commits
+//! A library may send such a commit again when their connection breaks, and Java's also when it times out. So their commits
 //! are listed as given up unless the answer is known to have been read, and an equal commit is not judged while that verdict is due.
 
 use std::collections::BTreeMap;
@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use quorate_call::Library;
-use quorate_port::{Delivery, Original, Receipt, Suspect};
 use quorate_transport::uptime;
 use quorate_txn::Echoes;
 
-use super::Calls;
+use super::{Copies, Suspects};
+use crate::delivery::{Delivery, Original, Receipt, Suspect};
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 
@@ -63,7 +63,7 @@ impl AllUnread {
 
 /// One of them. If it is dropped without a receipt, a copy is expected.
 pub struct Unread {
-    calls: Arc<Calls>,
+    copies: Arc<Copies>,
     key: Key,
     will_echo: bool,
     /// No copy comes after this time.
@@ -73,19 +73,19 @@ pub struct Unread {
 impl Unread {
     /// Follows the answer to a commit that is about to be sent, and whose client waits until the `deadline`.
     pub fn begin(
-        calls: &Arc<Calls>,
+        copies: &Arc<Copies>,
         content: [u8; 16],
         library: Library,
         delivery: &Delivery,
         deadline: Instant,
     ) {
         let key = {
-            let all = &mut calls.unread.lock();
+            let all = &mut copies.unread.lock();
             all.last_number += 1;
             (of_library(content, library), all.last_number)
         };
         let end = delivery.expires.get().filter(|_| library.keeps_its_deadline());
-        let unread = Unread { calls: calls.clone(), key, will_echo: true, end };
+        let unread = Unread { copies: copies.clone(), key, will_echo: true, end };
         let original = delivery.follow(library, move |receipt| {
             // Java's client cancels a call that has timed out just as its program would.
             let may_have_timed_out = match receipt {
@@ -95,21 +95,21 @@ impl Unread {
             };
             unread.end(may_have_timed_out && library.resends_when_late());
         });
-        calls.unread.lock().commits.insert(key, Commit { original, listed: uptime() });
+        copies.unread.lock().commits.insert(key, Commit { original, listed: uptime() });
     }
 
     /// Waits for the verdicts on equal commits whose clients may have left, since a copy can overtake the news of that.
     /// Returns false if one is still due at the `end`.
     pub async fn await_verdicts(
-        calls: &Calls,
+        copies: &Copies,
         content: [u8; 16],
         library: Library,
         delivery: &Delivery<'_>,
         end: Instant,
     ) -> bool {
         let (suspect, last) =
-            (delivery.suspect(), (of_library(content, library), calls.unread.lock().last_number));
-        while calls.unread.lock().is_verdict_due(last, &suspect) {
+            (delivery.suspect(), (of_library(content, library), copies.unread.lock().last_number));
+        while copies.unread.lock().is_verdict_due(last, &suspect) {
             if Instant::now() >= end {
                 return false;
             }
@@ -125,9 +125,17 @@ impl Unread {
 
 impl Drop for Unread {
     fn drop(&mut self) {
-        if self.will_echo {
-            self.calls.with_echoes(|echoes, list, now| echoes.expect(list, self.key.0, self.end, now));
-        }
-        self.calls.unread.lock().commits.remove(&self.key);
+        let (copies, name) = (&self.copies, self.key.0);
+        copies.with_echoes(|echoes, list, now| {
+            let commits = &mut copies.unread.lock().commits;
+            commits.remove(&self.key);
+            if self.will_echo {
+                echoes.expect(list, name, self.end, now);
+            } else if copies.suspects == Suspects::Unread
+                && commits.range((name, 0)..=(name, u64::MAX)).next().is_none()
+            {
+                echoes.acquit(list, name, now);
+            }
+        });
     }
 }
