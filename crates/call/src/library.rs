@@ -28,8 +28,10 @@ const ROUTING_HEADER: &str = "x-goog-request-params";
 const RESOURCE_HEADER: &str = "google-cloud-resource-prefix";
 /// With `true` in this header, a caller says that it commits the very transaction that its read has begun.
 const KEEPS_IDS_HEADER: &str = "x-quorate-keeps-transaction-ids";
-/// Go's `net/http`, Python's `requests`, and our own load generator.
-const AGENTS_THAT_NEVER_RESEND: [&str; 3] = ["Go-http-client/", "python-requests/", "quorate-bench"];
+/// Go's `net/http`, Python's `requests`, Rust's `tonic`, and our own load generator. A library that is built on one of them
+/// usually puts its own name first.
+const AGENTS_THAT_NEVER_RESEND: [&str; 4] =
+    ["Go-http-client/", "python-requests/", "tonic/", "quorate-bench"];
 /// Over HTTP, Java's client waits for 20 s, and does not say so. A call may have spent a part of that in the socket.
 const JAVA_OVER_HTTP: Duration = Duration::from_secs(18);
 /// The most time that is left for an answer to reach Java's client before its deadline.
@@ -79,6 +81,7 @@ impl Resends {
                     || has(HEADER, "gccl/1.")
                     || !has("content-type", "application/grpc"))
         };
+        let agent = || headers.text(USER_AGENT).unwrap_or_default();
         match library {
             Library::Go | Library::Ndb | Library::Java => Resends::Surely,
             Library::Node | Library::Command => Resends::Never,
@@ -87,7 +90,9 @@ impl Resends {
             Library::Python => Resends::Never,
             Library::Other if is_repeating_php() => Resends::Surely,
             Library::Other if has(HEADER, "gl-ruby/") => Resends::Never,
-            Library::None if AGENTS_THAT_NEVER_RESEND.iter().any(|it| has(USER_AGENT, it)) => Resends::Never,
+            Library::None if AGENTS_THAT_NEVER_RESEND.iter().any(|it| agent().starts_with(it)) => {
+                Resends::Never
+            }
             Library::Other | Library::None => Resends::Perhaps,
         }
     }

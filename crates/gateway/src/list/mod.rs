@@ -218,9 +218,11 @@ impl ListFile {
         let changed =
             SystemTime::UNIX_EPOCH + Duration::new(about.ctime().max(0) as u64, about.ctime_nsec() as u32);
         if stored.inode != inode || changed > stored.written + CHANGE_TIME_SLACK {
-            tracing::warn!(
-                "the commit list may be an older copy, so earlier transactions may end with UNKNOWN"
-            );
+            if stored.owner.is_some() {
+                tracing::warn!(
+                    "the commit list may be an older copy, so earlier transactions may end with UNKNOWN"
+                );
+            }
             self.header = Header { name, inode, ..stored };
         }
         self.build_index()
@@ -417,7 +419,7 @@ impl ListFile {
             ErrorKind::QuotaExceeded => {
                 "It must hold the last two minutes' commits. Spread them over more gateways"
             }
-            _ => "Stop the gateway, delete the list, and start the gateway again",
+            _ => "Stop this process, delete the list, and start it again",
         };
         format!("cannot use the commit list {}: {error}. {advice}", self.path.display())
     }

@@ -9,6 +9,8 @@ use bytes::Bytes;
 const KEPT_FOR: Duration = Duration::from_secs(60);
 /// The answer to a sequel may be lost, and its library then asks again within this time.
 const KEPT_WHEN_SPENT: Duration = Duration::from_secs(10);
+/// A list that is given out again keeps so many spent notes. Each can refuse one new lookup of just those keys.
+const MAX_SPENT: usize = 4;
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 /// Beyond this, the oldest notes are dropped.
 const MAX_BYTES: usize = 16 << 20;
@@ -72,7 +74,13 @@ impl Notes {
         let (notes, kept) =
             (self.lists.entry(list).or_default(), Kept { note, until: now + KEPT_FOR, is_spent: false });
         self.bytes += kept.size();
-        notes.retain(|it| !it.is_spent);
+        let mut surplus = notes.iter().filter(|it| it.is_spent).count().saturating_sub(MAX_SPENT);
+        let is_surplus = |it: &mut Kept| {
+            it.is_spent
+                && (it.note.states != kept.note.states
+                    || surplus.checked_sub(1).map(|left| surplus = left).is_some())
+        };
+        notes.extract_if(.., is_surplus).for_each(drop);
         notes.push(kept);
         if self.bytes > MAX_BYTES {
             let mut sizes = Vec::from_iter(self.lists.values().flatten().map(|it| (it.until, it.size())));
@@ -114,11 +122,11 @@ impl Notes {
         }
     }
 
-    /// Takes note that one will not come again, because it has been refused, or because it carries its own note.
+    /// Takes note that one will not come again, because it has been refused, or because it carries its own note. It may have
+    /// been a repeated one, so a spent note goes first, and every lookup that has yet to ask still finds one.
     pub fn close(&mut self, list: u64) {
         let Some(notes) = self.lists.get_mut(&list) else { return };
-        notes.retain(|it| !it.is_spent);
-        notes.pop();
+        notes.remove(notes.iter().rposition(|it| it.is_spent).unwrap_or(notes.len() - 1));
         if notes.is_empty() {
             self.lists.remove(&list);
         }

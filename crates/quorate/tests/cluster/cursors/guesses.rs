@@ -11,6 +11,7 @@ use super::libraries::{GO, Library, NODE, entities};
 use super::transfers::{EVENTUAL, account, balances};
 use crate::client::pb::read_options::ConsistencyType;
 use crate::client::{Client, key, pb, put_noise};
+use crate::rig::eventually;
 use crate::serve::Server;
 use crate::spanning::set;
 
@@ -43,11 +44,19 @@ impl Bank {
         Bank { server, client, balances, _folder: folder }
     }
 
+    /// It returns once snapshot reads have shown the transfer, so that an earlier state would go backwards.
     async fn transfer(&mut self, payer: i64, payee: i64) {
         let change = |(number, amount)| {
             account(number, *self.balances.entry(number).and_modify(|it| *it += amount).or_default())
         };
         self.client.commit(None, [(payer, -1), (payee, 1)].map(change).into()).await.unwrap();
+        let keys = Vec::from([payer, payee, ACCOUNTS + 1].map(|it| key(&[("Account", it)])));
+        let is_shown = async || self.is_present(&self.ask(EVENTUAL, keys.clone()).await.unwrap());
+        eventually("snapshot reads show the transfer", is_shown).await;
+    }
+
+    fn is_present(&self, reply: &Begun) -> bool {
+        reply.shown.iter().all(|(number, balance)| self.balances[number] == *balance)
     }
 
     async fn ask(&self, how: Option<ConsistencyType>, keys: Vec<pb::Key>) -> Result<Begun, Code> {
@@ -58,13 +67,14 @@ impl Bank {
 
     async fn begin(&self, how: Option<ConsistencyType>) -> Begun {
         let begun = self.ask(how, (1..=ACCOUNTS).map(|it| key(&[("Account", it)])).collect()).await.unwrap();
-        assert!(!begun.rest.is_empty());
+        assert!(!begun.rest.is_empty() && self.is_present(&begun));
         begun
     }
 
     /// The sum that the lookup shows.
     async fn finish(&self, Begun { how, mut shown, rest }: Begun) -> Result<i64, Code> {
         let last = self.ask(how, rest).await?;
+        assert!(self.is_present(&last), "the port has gone backwards");
         shown.extend(last.shown);
         assert_eq!(shown.len() as i64, ACCOUNTS);
         Ok(shown.values().sum())
@@ -110,11 +120,6 @@ async fn lookups_that_are_abandoned_repeated_and_equal_show_whole_transfers() {
             match random.u8(..10) {
                 0..4 => {
                     let begun = bank.begin(EVENTUAL.filter(|_| random.bool())).await;
-                    // A single node has no lag, so anything else would have gone backwards.
-                    assert!(
-                        begun.shown.iter().all(|(number, it)| bank.balances[number] == *it),
-                        "seed {seed}"
-                    );
                     open.extend((random.u8(..4) > 0).then_some(begun));
                 }
                 4..6 => {

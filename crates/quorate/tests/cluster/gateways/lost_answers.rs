@@ -166,6 +166,21 @@ async fn java_without_its_name_is_told_of_a_doubt_with_a_code_that_it_does_not_r
     assert_eq!(told.unwrap_err().code(), Code::Unknown);
 }
 
+#[tokio::test]
+async fn tonic_repeats_no_commit_so_its_program_may() {
+    let scene = Scene::new().await;
+    let client = Client::new(&scene.before.endpoint);
+    client.commit(None, vec![increment(1)]).await.unwrap();
+    scene.before.pass_answers(false);
+    let lose_the_answer = async {
+        eventually("the commit has applied", async || scene.count(1).await == 2).await;
+        scene.before.cut().await;
+    };
+    tokio::join!(client.commit(None, vec![increment(1)]), lose_the_answer).0.unwrap_err();
+    assert_eq!(scene.count(1).await, 2);
+    Client::new(&scene.endpoint).commit(None, vec![increment(1)]).await.unwrap();
+}
+
 /// Bug 3450.
 #[tokio::test]
 async fn after_an_orderly_stop_only_the_commits_whose_answers_were_lost_are_refused() {
