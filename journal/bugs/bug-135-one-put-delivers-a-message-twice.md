@@ -62,3 +62,5 @@ The tests of the gateway keep their lists in the temporary folder in just that w
 
 From version 14, [a cluster's node refuses them](../transactions/libraries-that-repeat-commits-use-a-gateway.md) unless they come through a gateway. A direct caller meets this bug only with `allow_repeatable_commits`, or at `quorate serve`.
 The test of the refusal is `a_node_refuses_exactly_the_commits_that_their_library_may_repeat_and_a_gateway_takes_them`. The tests that are expected to fail stay, for what is left.
+
+**Since then,** `quorate serve` [keeps a commit list](../transactions/any-request-may-come-twice.md), so neither its crash nor a broken connection to it applies a commit twice. The test is `a_single_node_refuses_only_the_commits_that_may_be_copies`.

@@ -37,3 +37,5 @@ A running gateway [puts a deleted list back](bug-135-one-put-delivers-a-message-
 
 From version 14, [a cluster's node refuses them](../transactions/libraries-that-repeat-commits-use-a-gateway.md) unless they come through a gateway. A direct caller meets this bug only with `allow_repeatable_commits`, or at `quorate serve`.
 The test of the refusal is `a_node_refuses_exactly_the_commits_that_their_library_may_repeat_and_a_gateway_takes_them`. The tests that are expected to fail stay, for what is left.
+
+**Since then,** `quorate serve` [keeps a commit list](../transactions/any-request-may-come-twice.md), and tells such a copy that it is in doubt.
