@@ -186,6 +186,7 @@ fn prepare_encoded(
         },
         Request::BeginTransaction(request) => Action::Begin(request.transaction_options.unwrap_or_default()),
         Request::Commit(request) => {
+            super::retry::refuse_in_single_use(names, &request)?;
             let may_put_back = is_command && check(Access::Admin).is_ok();
             Action::Commit(commit(scope, handle, naming, &request, &bulk, may_put_back)?)
         }

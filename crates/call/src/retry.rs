@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use prost::Message as _;
 use quorate_entity::pb;
+use quorate_entity::pb::commit_request::TransactionSelector;
 use quorate_entity::pb::transaction_options::Mode;
 use quorate_txn::Handle;
 use tonic::{Code, Status};
@@ -33,6 +34,21 @@ pub fn named_by(options: &pb::TransactionOptions) -> Bytes {
     match &options.mode {
         Some(Mode::ReadWrite(options)) => options.previous_transaction.clone(),
         _ => Bytes::new(),
+    }
+}
+
+/// Fails if a commit's single-use transaction names a previous one that could have written. Only a beginning settles that.
+pub fn refuse_in_single_use(database: [&str; 2], request: &pb::CommitRequest) -> Result<(), Status> {
+    match &request.transaction_selector {
+        Some(TransactionSelector::SingleUseTransaction(options))
+            if Handle::parse(database, &named_by(options)).is_ok_and(|it| !it.read_only) =>
+        {
+            Err(Status::invalid_argument(
+                "a single-use transaction cannot name a previous_transaction, which could then apply too. Nothing was written. \
+             Name it in BeginTransaction.",
+            ))
+        }
+        _ => Ok(()),
     }
 }
 
@@ -102,6 +118,32 @@ mod tests {
     use quorate_txn::{Issuer, Terms};
 
     use super::*;
+
+    #[test]
+    fn a_single_use_transaction_may_not_name_one_that_could_have_written() {
+        let terms = Terms {
+            issuer: Issuer::Gateway { list: [1; 8] },
+            begun: 0,
+            read_only: false,
+            read_time: None,
+            secret: [2; 16],
+        };
+        let is_taken = |previous_transaction| {
+            let mode = Some(Mode::ReadWrite(pb::transaction_options::ReadWrite { previous_transaction }));
+            let transaction_selector =
+                Some(TransactionSelector::SingleUseTransaction(pb::TransactionOptions { mode }));
+            let request =
+                pb::CommitRequest { project_id: "mail".into(), transaction_selector, ..Default::default() };
+            crate::prepare::prepare(
+                crate::Method::Commit,
+                &request.encode_to_vec().into(),
+                Default::default(),
+            )
+            .is_ok()
+        };
+        let id = Handle::new(["mail", ""], terms).to_bytes(["mail", ""]);
+        assert_eq!([Bytes::new(), "a hint".into(), id].map(is_taken), [true, true, false]);
+    }
 
     #[test]
     fn only_a_recent_read_write_transaction_of_this_database_and_cluster_is_settled() {

@@ -13,8 +13,8 @@ use tonic::Status;
 use crate::auth::Pass;
 
 /// Fails if the call may be its library's copy of a commit without an id. Otherwise such a commit is listed.
-pub async fn admit(copies: &Arc<Copies>, call: &Call<'_, Pass>) -> Result<(), Status> {
-    let Call { method, caller, request, pass, deadline, delivery, .. } = call;
+pub async fn admit(copies: &Arc<Copies>, call: Call<'_, Pass>) -> Result<(), Status> {
+    let Call { method, caller, request, pass, deadline, delivery, .. } = &call;
     if !caller.conduct.may_resend() || relay::needs_an_id(*method, request).ok() != Some(true) {
         return Ok(());
     }

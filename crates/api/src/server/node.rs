@@ -160,7 +160,7 @@ impl Backend for Services {
 
     async fn call(&self, call: Call<'_, Pass>) -> Result<Message, Status> {
         if let Some(copies) = self.copies.as_ref().filter(|_| call.method.writes()) {
-            Box::pin(super::copies::admit(copies, &call)).await?;
+            Box::pin(super::copies::admit(copies, call.clone())).await?;
         }
         let Call { method, caller, request, pass, priority, deadline, .. } = call;
         self.datastore.call(method, caller, request, pass.as_ref(), priority, deadline).await

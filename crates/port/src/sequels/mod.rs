@@ -26,8 +26,13 @@ pub fn call<'a, B: Backend>(
         _ if follows_batches(call.method, call.caller.library) => {
             Box::pin(batches::call(backend, call)).left_future().left_future()
         }
-        Method::Lookup => Box::pin(look_up(backend, call)).right_future().left_future(),
-        _ => backend.call(call).right_future(),
+        Method::Lookup
+            if !call.caller.conduct.returns_keys_whole
+                && contents_of(&call.request, deferred::KEYS_FIELD).nth(1).is_some() =>
+        {
+            Box::pin(look_up_whole(backend, call)).right_future().left_future()
+        }
+        _ => with_notes(backend, call).right_future(),
     }
 }
 
@@ -43,19 +48,30 @@ pub fn begin_lookup<P>(call: &mut Call<P>) -> Result<Option<deferred::Lookup>, S
         .transpose()
 }
 
-async fn look_up<B: Backend>(backend: &B, mut call: Call<'_, PassOf<B>>) -> Result<Message, Status> {
-    let conduct = call.caller.conduct;
-    let lookup = deferred::Lookup::begin(call.caller.library, conduct, &mut call.request)?;
+fn with_notes<'a, B: Backend>(
+    backend: &'a B,
+    mut call: Call<'a, PassOf<B>>,
+) -> impl Future<Output = Result<Message, Status>> {
+    match begin_lookup(&mut call) {
+        Ok(lookup) => backend
+            .call(call)
+            .map(|answer| match lookup {
+                Some(lookup) => lookup.end(answer),
+                None => answer,
+            })
+            .left_future(),
+        Err(refusal) => std::future::ready(Err(refusal)).right_future(),
+    }
+}
+
+/// Answers a lookup of several keys whose caller carries no note.
+async fn look_up_whole<B: Backend>(backend: &B, mut call: Call<'_, PassOf<B>>) -> Result<Message, Status> {
+    let lookup = deferred::Lookup::begin(call.caller.library, call.caller.conduct, &mut call.request)?;
     let request = call.request.clone();
-    lookup.end(
-        if conduct.returns_keys_whole || contents_of(&request, deferred::KEYS_FIELD).nth(1).is_none() {
-            backend.call(call).await
-        } else if conduct.leaves_long_lookups && named_transaction(&request).is_some() {
-            Box::pin(strays::call(backend, call)).await
-        } else {
-            Box::pin(whole::call(backend, &mut call, &request)).await
-        },
-    )
+    lookup.end(match call.caller.conduct.leaves_long_lookups && named_transaction(&request).is_some() {
+        true => strays::call(backend, &mut call).await,
+        false => whole::call(backend, &mut call, &request).await,
+    })
 }
 
 /// The project and the database that an encoded request names.

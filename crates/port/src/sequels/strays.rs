@@ -15,11 +15,11 @@ use crate::backend::{Backend, Call, PassOf};
 
 /// Answers a lookup in a transaction, unless one more request would not finish it. That depends only on sizes, so the client's own
 /// request fares as the trial has.
-pub async fn call<B: Backend>(backend: &B, mut call: Call<'_, PassOf<B>>) -> Result<Message, Status> {
+pub async fn call<B: Backend>(backend: &B, call: &mut Call<'_, PassOf<B>>) -> Result<Message, Status> {
     let defers = |reply: &Message| contents_of(reply.bytes(), KEYS_FIELD).next().is_some();
     let request = call.request.clone();
-    let first = whole::call(backend, &mut call, &request).await?;
-    if defers(&first) && defers(&whole::call(backend, &mut call, &sequel(&request, first.bytes())).await?) {
+    let first = whole::call(backend, call, &request).await?;
+    if defers(&first) && defers(&whole::call(backend, call, &sequel(&request, first.bytes())).await?) {
         return Err(Status::invalid_argument(
             "this lookup takes three replies, and Ruby's library would ask for the third outside the transaction, whose commit \
                  could then lose an update. In a transaction, look up less than 8 MB at a time.",
