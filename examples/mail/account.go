@@ -25,7 +25,7 @@ type user struct {
 type account struct {
 	*store
 	root    *datastore.Key
-	onDoubt func() // Called if a commit may or may not have applied.
+	onDoubt func() // Called if a command that fails may have applied, even in part.
 }
 
 var (

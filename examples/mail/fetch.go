@@ -5,6 +5,7 @@ package main
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/emersion/go-imap/v2"
 	"github.com/emersion/go-imap/v2/imapserver"
@@ -36,6 +37,7 @@ func (s *imapSession) Fetch(w *imapserver.FetchWriter, set imap.NumSet, options 
 		}
 	}
 	entries := v.pick(set)
+	marksSeen = marksSeen && slices.ContainsFunc(entries, unseen)
 	if marksSeen {
 		if err := s.flagEntries(filter(entries, unseen), adding(imap.FlagSeen)); err != nil {
 			return err
@@ -52,7 +54,7 @@ func (s *imapSession) Fetch(w *imapserver.FetchWriter, set imap.NumSet, options 
 	// A program that downloads a folder sends a FETCH for each message. While mail keeps arriving,
 	// a look after each would also have to number it, which takes a commit.
 	s.skipLook = err == nil && missing == 0 && len(entries) > 0 && !set.Dynamic()
-	return err
+	return s.partway(marksSeen, err)
 }
 
 func writeEntry(w *imapserver.FetchResponseWriter, e *entry, raw []byte, options *imap.FetchOptions) (err error) {

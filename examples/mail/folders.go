@@ -93,6 +93,7 @@ func (a account) Delete(name string) error {
 		return refusal(imap.ResponseCodeCannot, "The inbox cannot be deleted")
 	}
 	key, err := a.folderKey(name, errNoFolder)
+	hasApplied := false
 	// The folder goes last, so an interruption leaves no mail that nobody can reach.
 	for isGone := false; err == nil && !isGone; {
 		var left []*message
@@ -107,9 +108,10 @@ func (a account) Delete(name string) error {
 		})
 		if err == nil {
 			err = a.remove(left, func(*message) bool { return false })
+			hasApplied = hasApplied || err == nil
 		}
 	}
-	return err
+	return a.partway(hasApplied, err)
 }
 
 // Rename takes a folder's children along. The inbox stays, and gives up its messages (RFC 3501, 6.3.5).
@@ -138,13 +140,13 @@ func (a account) emptyInboxInto(name string) error {
 		return err
 	}
 	target, err := a.create(name)
-	if err == nil {
-		_, err = a.move(messageKeys(all.written), target)
+	if err != nil {
+		return err
 	}
-	if err == nil { // This strikes their UIDs. If it fails, the next look does.
+	if _, err = a.move(messageKeys(all.written), target); err == nil { // This strikes their UIDs. If it fails, the next look does.
 		a.changesSince(a.inbox(), all.version)
 	}
-	return err
+	return a.partway(true, err)
 }
 
 func (a account) Subscribe(name string) error {

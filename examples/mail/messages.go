@@ -102,7 +102,7 @@ func (a account) move(keys []*datastore.Key, to *datastore.Key) (all imap.CopyDa
 	for keys := range slices.Chunk(keys, batchSize) {
 		data, err := a.transfer(keys, to, true)
 		if err != nil {
-			return all, err
+			return all, a.partway(len(all.DestUIDs) > 0, err)
 		}
 		all.UIDValidity = data.UIDValidity
 		all.SourceUIDs.AddSet(data.SourceUIDs)
@@ -119,6 +119,7 @@ func messageKeys(messages []*message) (keys []*datastore.Key) {
 }
 
 func (a account) editMessages(keys []*datastore.Key, edit func(*txn, []*message) error) error {
+	hasApplied := false
 	for keys := range slices.Chunk(keys, batchSize) {
 		err := a.transact(func(tx *txn) error {
 			messages, err := existing(tx, keys)
@@ -128,8 +129,9 @@ func (a account) editMessages(keys []*datastore.Key, edit func(*txn, []*message)
 			return edit(tx, messages)
 		})
 		if err != nil {
-			return err
+			return a.partway(hasApplied, err)
 		}
+		hasApplied = true
 	}
 	return nil
 }

@@ -3,10 +3,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -115,6 +117,43 @@ func TestACommandThatHasAppliedIsNeverToldNo(t *testing.T) {
 			t.Errorf("%s: %s", command, got)
 		}
 		other.is("NOOP", fmt.Sprintf("* %d EXISTS", n+2))
+	}
+}
+
+func TestACommandThatFailsBetweenItsTransactionsIsNeverToldNo(t *testing.T) {
+	t.Parallel()
+	for _, command := range []string{`STORE 1:* +FLAGS.SILENT (\Flagged)`, "MOVE 1:* Other", "DELETE Work", "FETCH 1 BODY[]", "RENAME INBOX Old"} {
+		address := newUser(t)
+		a, other := db.account(address), login(t, usEast, address)
+		other.is("CREATE Work")
+		other.is("CREATE Other")
+		other.has(appending("Work", note), "t OK")
+		other.has(appending(inbox, note), "t OK")
+		other.has("SELECT Work", "t OK")
+		for count := 1; count <= batchSize && strings.Contains(command, "*"); count *= 2 {
+			other.has("COPY 1:* Work", "t OK")
+		}
+		other.has("STATUS INBOX (MESSAGES)", "t OK")
+		must(a.ledger(must(a.folderKey("Other", errNoFolder))))
+		var isArmed, hasWritten atomic.Bool
+		c := loginAt(t, meddled(t, func(request, _ any) error {
+			if hasWritten.Load() {
+				return status.Error(codes.Unauthenticated, "the token has been revoked")
+			}
+			commit, _ := request.(*datastorepb.CommitRequest)
+			hasWritten.Store(isArmed.Load() && slices.ContainsFunc(commit.GetMutations(), func(m *datastorepb.Mutation) bool {
+				path := cmp.Or(m.GetUpsert().GetKey(), m.GetDelete()).GetPath()
+				kind := path[len(path)-1].GetKind()
+				return kind == "Message" || kind == "Folder" && strings.HasPrefix(command, "RENAME")
+			}))
+			return nil
+		}), address)
+		c.has("SELECT Work", "t OK")
+		isArmed.Store(true)
+		must(fmt.Fprintf(c.conn, "t %s\r\n", command))
+		if got := c.line(); !strings.HasPrefix(got, "* BYE") {
+			t.Errorf("%s: %s", command, got)
+		}
 	}
 }
 

@@ -86,11 +86,16 @@ func (a account) transact(work func(*txn) error) error {
 		if err == nil || aborted(err) || status.Code(err) == codes.InvalidArgument {
 			return cmp.Or(err, objection)
 		}
-		if a.onDoubt != nil {
-			a.onDoubt()
-		}
-		return fmt.Errorf("%w: %v", errInDoubt, err)
+		return a.partway(true, fmt.Errorf("%w: %v", errInDoubt, err))
 	})
+}
+
+// partway notes that a command has failed with err, if that is not nil, when a part of it may have applied.
+func (a account) partway(hasApplied bool, err error) error {
+	if hasApplied && err != nil && a.onDoubt != nil {
+		a.onDoubt()
+	}
+	return err
 }
 
 // read shows work one state of the data, with every write that any region has acknowledged.

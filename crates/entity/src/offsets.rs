@@ -77,6 +77,12 @@ impl Offsets {
         (begin, corrections.map(|it| it.time).fold(self.time_of(last), u64::min).max(begin))
     }
 
+    /// The time up to which no commit can have a higher version than this. A later correction has taken back the times beyond its own.
+    pub fn time_covered_by(&self, version: u64) -> u64 {
+        let later = self.0.iter().filter(|it| it.version() > version);
+        later.map(|it| it.time).fold(self.time_of(version), u64::min)
+    }
+
     /// Each version that has this time, the latest first. There are several once the clocks have gone back over it.
     pub fn versions_at(&self, time: u64) -> impl Iterator<Item = u64> {
         (0..=self.0.len()).rev().filter_map(move |next| {

@@ -41,7 +41,8 @@ pub struct FeedPage {
     /// More changes may be waiting, so the next request should follow at once.
     #[prost(bool, tag = "3")]
     pub has_more: bool,
-    /// The pages so far cover every commit up to this time, in microseconds since 1970. It is zero until the first copy is complete.
+    /// The pages so far cover every commit up to this time, in microseconds since 1970. It is zero while the copy is
+    /// incomplete: at first, and within a group's reset.
     #[prost(uint64, tag = "4")]
     pub complete_until: u64,
     /// The time of this request.

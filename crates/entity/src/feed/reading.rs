@@ -67,6 +67,11 @@ impl Bookmark {
     pub fn size(&self) -> usize {
         self.row.len()
     }
+
+    /// Whether the consumer has dropped its copy of the group, and has yet to get the rest of the new one.
+    pub fn is_within_reset(&self) -> bool {
+        self.is_whole
+    }
 }
 
 /// A page while it is filled. It takes one change in any case, so that the feed advances.

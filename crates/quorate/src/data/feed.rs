@@ -1,6 +1,7 @@
 //! `quorate feed`.
 
 use std::io::{ErrorKind, Write};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -9,6 +10,7 @@ use prost::Message;
 use quorate_entity::feed::{FeedPage, FeedRequest};
 use quorate_entity::scan::{ScanGroupsRequest, ScanGroupsResponse};
 use quorate_json::Form;
+use rustix::io::Errno;
 
 use super::Common;
 use super::groups::{Selection, parse_part};
@@ -67,8 +69,7 @@ pub fn run(Args { kinds, part, position: file, once, interval_ms, common }: Args
             written => written.context("cannot print the changes")?,
         }
         if let Some(file) = &file {
-            // A file that has the lines must not lose them in a crash that keeps the position. A pipe cannot be synced.
-            _ = rustix::fs::fdatasync(&out);
+            sync(&out).context("cannot sync the printed changes, so the position was not saved")?;
             save(file, &page.position)
                 .with_context(|| format!("cannot save the position in {}", file.display()))?;
         }
@@ -108,6 +109,14 @@ fn load(file: &Path) -> Result<Vec<u8>> {
     }
 }
 
+/// A file that has the lines must not lose them in a crash that keeps the position. A pipe, a socket or a terminal cannot be synced.
+fn sync(output: impl AsFd) -> std::io::Result<()> {
+    match rustix::fs::fdatasync(output) {
+        Err(Errno::INVAL) => Ok(()),
+        synced => Ok(synced?),
+    }
+}
+
 fn save(file: &Path, position: &[u8]) -> Result<()> {
     let folder = file.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(".".as_ref());
     let mut draft = tempfile::NamedTempFile::new_in(folder)?;
@@ -137,4 +146,19 @@ fn lines_of(page: &FeedPage) -> Result<String> {
         }
     }
     Ok(printable(str::from_utf8(&lines)?))
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::fs::{Mode, OFlags};
+
+    use super::*;
+
+    #[test]
+    fn only_an_output_that_is_no_file_may_fail_its_sync() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        assert!(sync(&file).is_ok() && sync(std::io::pipe().unwrap().1).is_ok());
+        // The kernel syncs nothing through such a descriptor.
+        assert!(sync(rustix::fs::open(file.path(), OFlags::PATH, Mode::empty()).unwrap()).is_err());
+    }
 }

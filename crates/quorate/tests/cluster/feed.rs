@@ -129,6 +129,44 @@ async fn the_choice_of_a_copy_resets_its_group() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_page_vouches_for_a_copy_that_a_reset_has_emptied() {
+    let rig = Rig::with_few_shards().await;
+    let client = rig.client(UsEast);
+    for part in 1..=8 {
+        insist(async || client.commit(None, vec![put_noise(1, part, 900_000)]).await).await;
+    }
+    rig.feed("position", "");
+    // A group does not remember the deletion of so long a key.
+    let long = format!("Idle/1/Link/{}", "x".repeat(1200));
+    rig.command(&format!("put --project test {long}"));
+    rig.command(&format!("delete --project test {long}"));
+
+    let mut feed = FeedRequest {
+        position: std::fs::read(rig.demo.dir().join("position")).unwrap().into(),
+        kinds: Vec::new(),
+    };
+    let (mut count, mut pages_within_reset, mut was_reset) = (8, 0, false);
+    while !was_reset || count < 8 {
+        let request = ScanGroupsRequest {
+            project_id: "test".into(),
+            all_databases: true,
+            all_namespaces: true,
+            feed: Some(feed.clone()),
+            ..Default::default()
+        };
+        let page = insist(async || crate::scans::page(&rig, UsEast, &request).await).await.feed.unwrap();
+        for group in &page.groups {
+            was_reset |= group.reset;
+            count = group.entities.len() + if group.reset { 0 } else { count };
+        }
+        pages_within_reset += usize::from(count < 8);
+        assert_eq!(page.complete_until == 0, count < 8);
+        feed.position = page.position.into();
+    }
+    assert!(pages_within_reset > 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_bad_request_for_a_feed_is_refused() {
     let rig = Rig::with_few_shards().await;
     let of = |position: &[u8], kinds: &[&str]| ScanGroupsRequest {

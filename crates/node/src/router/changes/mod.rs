@@ -19,8 +19,8 @@ use position::Position;
 
 /// What the shards of one page share. Those whose last pages were full share as much again. Each takes one entity in any case.
 const PAGE_BYTES: usize = 2 << 20;
-/// Shards that would take a page beyond this are left to the next, since clients accept 4 MiB.
-const MAX_PAGE_BYTES: usize = 3 << 20;
+/// Shards that would take a page and its position beyond this are left to the next, since clients accept 4 MiB.
+const MAX_PAGE_BYTES: usize = 7 << 19;
 const WIDTHS: RangeInclusive<usize> = 2..=128;
 /// A shard that is down delays the page of the others by this much.
 const MAX_WAIT: Duration = Duration::from_secs(4);
@@ -61,25 +61,28 @@ impl Router {
     ) -> Result<(Vec<Bytes>, FeedPage), FeedError> {
         let shards = self.replicas().config.cluster.shards;
         let selection = Arc::new(selection.in_cluster(self.replicas().directory.map().creation.cluster));
+        let most = MAX_PAGE_BYTES.saturating_sub(position.len());
+        let page_bytes = PAGE_BYTES.min(most * 2 / 3);
         let mut position = match position {
             [] => Position::new(&selection, range, shards, time),
             bytes => Position::decode(bytes, &selection, range, shards)?,
         };
+        position.hold_below(time, shards);
         let width = position.width.clamp(*WIDTHS.start(), *WIDTHS.end());
-        let lanes = position.turn..position.lanes.len().min(position.turn + width);
+        let (lanes, has_room) = (position.next_lanes(width), position.has_room_for_bookmarks());
         let deadline =
             Instant::now() + MAX_WAIT.min(deadline.saturating_duration_since(Instant::now()) * 3 / 4);
-        let busy = position.lanes[lanes.clone()].iter().filter(|it| it.pass.is_some()).count();
-        let asking = lanes.clone().map(|place| {
+        let busy = lanes.iter().filter(|&&it| position.lanes[it].pass.is_some()).count();
+        let asking = lanes.iter().map(|&place| {
             let ((shard, groups), lane) = (position.groups_of(place, shards), &position.lanes[place]);
             let request = ChangesRequest {
                 selection: selection.clone(),
                 range: lane.pass.as_ref().map_or(*groups.start(), |it| it.next)..=*groups.end(),
-                bookmark: lane.pass.as_ref().and_then(|it| it.bookmark.clone()),
+                bookmark: lane.bookmark().cloned(),
                 since: lane.since,
                 began: position.began,
                 time,
-                room: PAGE_BYTES / if lane.pass.is_some() { busy } else { lanes.len() },
+                room: page_bytes / if lane.pass.is_some() { busy } else { lanes.len() },
             };
             async move { (place, shard, self.changes_in(shard, request, deadline).await) }
         });
@@ -88,12 +91,15 @@ impl Router {
         let (mut parts, mut bytes, mut failures) = (Vec::new(), 0, Vec::new());
         for (place, shard, answer) in answers {
             let size = answer.as_ref().map_or(0, Changes::size);
-            if bytes > 0 && bytes + size > MAX_PAGE_BYTES {
+            if bytes > 0 && bytes + size > most {
                 bytes += size;
                 break;
             }
             (position.turn, bytes) = ((place + 1) % position.lanes.len(), bytes + size);
             match answer {
+                // The shards that have the bookmarks are down, and hold up only those that would need one too.
+                Ok(Changes::Page { next: Some((_, Some(_))), .. })
+                    if !has_room && position.lanes[place].bookmark().is_none() => {}
                 Ok(Changes::Page { groups, next, until }) => {
                     parts.push(groups);
                     position.lanes[place].advance(until, next);
@@ -109,17 +115,17 @@ impl Router {
             return Err(failures.swap_remove(0).1.into());
         }
         position.width = match bytes {
-            _ if bytes > PAGE_BYTES * 3 / 4 => lanes.len() / 2,
-            _ if bytes < PAGE_BYTES / 4 => width * 2,
+            _ if bytes > page_bytes * 3 / 4 => lanes.len() / 2,
+            _ if bytes < page_bytes / 4 => width * 2,
             _ => width,
         };
-        let (offsets, since) = (self.offsets(), position.lanes.iter().map(|it| it.since).min().unwrap_or(0));
+        let (offsets, since) = (self.offsets(), position.complete_until());
         let trouble = |(shard, why): &(Shard, Error)| format!("shard {} cannot be read: {why}", shard.0);
         let page = FeedPage {
             groups: Vec::new(),
             has_more: position.turn > 0
                 || position.lanes.iter().any(|it| it.pass.is_some() && !it.has_failed),
-            complete_until: if since == 0 { 0 } else { offsets.time_of(since) },
+            complete_until: if since == 0 { 0 } else { offsets.time_covered_by(since) },
             time: offsets.time_of(time),
             troubles: failures.iter().take(MAX_TROUBLES).map(trouble).collect(),
             position: position.encode(),

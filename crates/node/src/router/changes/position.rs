@@ -10,6 +10,10 @@ use serde::{Deserialize, Serialize};
 use super::FeedError;
 
 const FORMAT: u8 = 1;
+/// The present of two nodes may differ by so many microseconds. A position that is further ahead is of a clock that has been put back.
+const MAX_LEAD: u64 = 2_000_000;
+/// While the bookmarks take more bytes than this, no further shard gets one, since the position is a part of every reply.
+const MAX_BOOKMARK_BYTES: usize = 512 << 10;
 
 /// Each shard advances by itself, so one that is down or has much to send holds up no other.
 #[derive(Serialize, Deserialize)]
@@ -38,7 +42,7 @@ pub struct Lane {
 /// A pass over a shard's groups that has not reached the last.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Pass {
-    /// What `since` may become.
+    /// What `since` may become. With 0, `since` is no real time that the consumer's copy has reached until this pass has ended.
     pub until: u64,
     pub next: GroupId,
     pub bookmark: Option<Bookmark>,
@@ -99,6 +103,49 @@ impl Position {
         Ok(position)
     }
 
+    /// Takes back all that it says of the present `time` and later. Commits have been made since it was given, whatever their versions.
+    pub fn hold_below(&mut self, time: u64, shards: u16) {
+        let is_far_ahead = |version: u64| version > time.saturating_add(MAX_LEAD);
+        if is_far_ahead(self.began) {
+            self.began = time;
+        }
+        for place in 0..self.lanes.len() {
+            if is_far_ahead(self.lanes[place].since) {
+                let next = *self.groups_of(place, shards).1.start();
+                self.lanes[place].pass = Some(Pass { until: 0, next, bookmark: None });
+            }
+            let (lane, last) = (&mut self.lanes[place], time.saturating_sub(1));
+            lane.since = lane.since.min(last);
+            if let Some(pass) = &mut lane.pass {
+                pass.until = if is_far_ahead(pass.until) { 0 } else { pass.until.min(last) };
+            }
+        }
+    }
+
+    /// The consumer's copy has every entity as of this version, or newer, unless it is 0.
+    pub fn complete_until(&self) -> u64 {
+        let is_lacking =
+            |pass: &Pass| pass.until == 0 || pass.bookmark.as_ref().is_some_and(Bookmark::is_within_reset);
+        let of_lane = |lane: &Lane| if lane.pass.as_ref().is_some_and(is_lacking) { 0 } else { lane.since };
+        self.lanes.iter().map(of_lane).min().unwrap_or(0)
+    }
+
+    /// The places of the lanes that the next page asks, from its turn on. While the bookmarks take too much, those are finished first.
+    pub fn next_lanes(&self, width: usize) -> Vec<usize> {
+        let is_choosy = !self.has_room_for_bookmarks()
+            && self.lanes.iter().any(|it| it.bookmark().is_some() && !it.has_failed);
+        let from = |first| {
+            let places = first..self.lanes.len();
+            Vec::from_iter(places.filter(|&it| !is_choosy || self.lanes[it].bookmark().is_some()).take(width))
+        };
+        Some(from(self.turn)).filter(|it| !it.is_empty()).unwrap_or_else(|| from(0))
+    }
+
+    /// Whether a lane without a bookmark may get one.
+    pub fn has_room_for_bookmarks(&self) -> bool {
+        self.lanes.iter().filter_map(Lane::bookmark).map(Bookmark::size).sum::<usize>() < MAX_BOOKMARK_BYTES
+    }
+
     /// A lane's shard, and those of its groups that are in the range.
     pub fn groups_of(&self, lane: usize, shards: u16) -> (Shard, RangeInclusive<GroupId>) {
         let shard = Shard(self.range.start().shard(shards).0 + lane as u16);
@@ -108,6 +155,11 @@ impl Position {
 }
 
 impl Lane {
+    /// Where it goes on, if that is within a group.
+    pub fn bookmark(&self) -> Option<&Bookmark> {
+        self.pass.as_ref()?.bookmark.as_ref()
+    }
+
     /// Notes a page that holds `until` some version, and after which the pass goes on at `next`.
     pub fn advance(&mut self, until: u64, next: Option<(GroupId, Option<Bookmark>)>) {
         let until = self.pass.take().map_or(until, |pass| pass.until.min(until));
@@ -115,6 +167,54 @@ impl Lane {
         match next {
             Some((next, bookmark)) => self.pass = Some(Pass { until, next, bookmark }),
             None => self.since = self.since.max(until),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_entity::scan::ScanGroupsRequest;
+
+    use super::*;
+
+    const SHARDS: u16 = 2048;
+    const NOW: u64 = 1 << 50;
+
+    fn complete_until(since: u64) -> Position {
+        let scan = ScanGroupsRequest { project_id: "mail".into(), ..Default::default() };
+        let all = GroupId([0; 16])..=GroupId([u8::MAX; 16]);
+        let mut position = Position::new(&Selection::new(&scan, &[]).unwrap(), all, SHARDS, 1);
+        position.lanes.iter_mut().for_each(|lane| lane.advance(since, None));
+        position
+    }
+
+    #[test]
+    fn a_position_from_a_fast_clock_vouches_for_nothing_until_each_shard_has_been_read_again() {
+        let mut position = complete_until(NOW + MAX_LEAD);
+        position.hold_below(NOW, SHARDS);
+        assert_eq!(position.complete_until(), NOW - 1);
+
+        let mut position = complete_until(NOW + 30 * MAX_LEAD);
+        for (lap, expected) in [(0, 0), (1, NOW - 1), (2, NOW + 1)] {
+            position.hold_below(NOW + lap, SHARDS);
+            assert_eq!(position.complete_until(), expected);
+            position.lanes.iter_mut().for_each(|lane| lane.advance(NOW + lap, None));
+        }
+    }
+
+    #[test]
+    fn shards_with_long_keys_are_all_copied_with_a_short_position() {
+        let bookmark: Bookmark =
+            postcard::from_bytes(&postcard::to_stdvec(&(vec![7u8; 6000], false)).unwrap()).unwrap();
+        let (mut position, mut pages) = (complete_until(1), [0; SHARDS as usize]);
+        while position.complete_until() < NOW {
+            for place in position.next_lanes(128) {
+                pages[place] += 1;
+                let next = (pages[place] < 3).then(|| (GroupId::default(), Some(bookmark.clone())));
+                position.lanes[place].advance(NOW, next);
+                position.turn = (place + 1) % pages.len();
+            }
+            assert!(position.encode().len() < 3 * MAX_BOOKMARK_BYTES);
         }
     }
 }

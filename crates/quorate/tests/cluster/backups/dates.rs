@@ -268,3 +268,19 @@ async fn known_issue_3055_a_restored_cluster_refuses_its_originals_versions_for_
     assert!(deliver(&client, 4).await > foreign);
     assert!(!can_follow(&client, foreign).await, "known issue 3055: the follower keeps the original's write");
 }
+
+/// The first error is too small for a rise of the offset.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_feed_that_was_read_under_a_fast_clock_ends_only_with_all_later_writes() {
+    for ahead in ["+100", "+2d"] {
+        let desk =
+            Desk::after_running_ahead(ahead, "quorate put User/2 && quorate feed --once --position at");
+        let (_server, client) = (desk.serve(""), desk.client("quorate-data"));
+        for part in 1..=8 {
+            client.commit(None, vec![crate::client::put_noise(1, part, 900_000)]).await.unwrap();
+        }
+        let lines = desk.run("quorate feed --once --position at");
+        let large = BTreeSet::from_iter(lines.lines().filter(|line| line.len() > 900_000));
+        assert_eq!(large.len(), 8, "{ahead}");
+    }
+}

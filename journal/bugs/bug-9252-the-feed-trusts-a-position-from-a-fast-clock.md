@@ -1,0 +1,15 @@
+# Bugs 9252 and 10101: the feed trusts a position from a fast clock
+
+**Found by** independent tests of the operator's tools and of the feed.
+
+**What happened.** A feed was read while the clocks were fast, and they were put right. The next page said that the copy was complete until a time in the future, and `quorate feed --once` ended with 84 of 1,200 acknowledged entities.
+
+**The causes.** Without a rise of the offset, the position's versions were above the present, so they passed for progress. After a rise they were below it, but their time was still the wrong date.
+
+**The fix** is in the node, so that it serves programs too. A position is lowered to just below the present when it arrives, which only repeats changes. A shard that was more than two seconds ahead also vouches for nothing until it has been read again. And a version from before a rise covers only the times before that correction (`Offsets::time_covered_by`).
+
+Counting laps in the command was the first idea. Under steady writes no page need ever end a lap of all shards at once, and programs would have kept the bug.
+
+**The tests** are `a_feed_that_was_read_under_a_fast_clock_ends_only_with_all_later_writes` and `a_position_from_a_fast_clock_vouches_for_nothing_until_each_shard_has_been_read_again`.
+
+**The cost.** Changes that were made under the fast clock are repeated until their time has come.
