@@ -67,7 +67,12 @@ impl Router {
             [] => Position::new(&selection, range, shards, time),
             bytes => Position::decode(bytes, &selection, range, shards)?,
         };
-        position.hold_below(time, shards);
+        let was_salvaged = |shard: &Shard| {
+            self.replicas().directory.map().breaks().is_none_or(|it| it.has_salvage_after(*shard, 0))
+        };
+        if let Some(shard) = position.hold_below(time, shards).into_iter().find(was_salvaged) {
+            return Err(FeedError::Salvaged(shard.0));
+        }
         let width = position.width.clamp(*WIDTHS.start(), *WIDTHS.end());
         let (lanes, has_room) = (position.next_lanes(width), position.has_room_for_bookmarks());
         let deadline =

@@ -104,15 +104,18 @@ impl Position {
     }
 
     /// Takes back all that it says of the present `time` and later. Commits have been made since it was given, whatever their versions.
-    pub fn hold_below(&mut self, time: u64, shards: u16) {
+    /// Returns the shards in which it was so far ahead that no time tells what has happened since.
+    pub fn hold_below(&mut self, time: u64, shards: u16) -> Vec<Shard> {
+        let mut far_ahead = Vec::new();
         let is_far_ahead = |version: u64| version > time.saturating_add(MAX_LEAD);
         if is_far_ahead(self.began) {
             self.began = time;
         }
         for place in 0..self.lanes.len() {
             if is_far_ahead(self.lanes[place].since) {
-                let next = *self.groups_of(place, shards).1.start();
-                self.lanes[place].pass = Some(Pass { until: 0, next, bookmark: None });
+                let (shard, groups) = self.groups_of(place, shards);
+                self.lanes[place].pass = Some(Pass { until: 0, next: *groups.start(), bookmark: None });
+                far_ahead.push(shard);
             }
             let (lane, last) = (&mut self.lanes[place], time.saturating_sub(1));
             lane.since = lane.since.min(last);
@@ -120,6 +123,7 @@ impl Position {
                 pass.until = if is_far_ahead(pass.until) { 0 } else { pass.until.min(last) };
             }
         }
+        far_ahead
     }
 
     /// The consumer's copy has every entity as of this version, or newer, unless it is 0.
@@ -183,7 +187,7 @@ mod tests {
     fn complete_until(since: u64) -> Position {
         let scan = ScanGroupsRequest { project_id: "mail".into(), ..Default::default() };
         let all = GroupId([0; 16])..=GroupId([u8::MAX; 16]);
-        let mut position = Position::new(&Selection::new(&scan, &[]).unwrap(), all, SHARDS, 1);
+        let mut position = Position::new(&Selection::new(&scan, &[]).unwrap(), all, SHARDS, since);
         position.lanes.iter_mut().for_each(|lane| lane.advance(since, None));
         position
     }
@@ -191,12 +195,13 @@ mod tests {
     #[test]
     fn a_position_from_a_fast_clock_vouches_for_nothing_until_each_shard_has_been_read_again() {
         let mut position = complete_until(NOW + MAX_LEAD);
-        position.hold_below(NOW, SHARDS);
+        assert_eq!(position.hold_below(NOW, SHARDS), []);
         assert_eq!(position.complete_until(), NOW - 1);
 
         let mut position = complete_until(NOW + 30 * MAX_LEAD);
         for (lap, expected) in [(0, 0), (1, NOW - 1), (2, NOW + 1)] {
-            position.hold_below(NOW + lap, SHARDS);
+            let far_ahead = position.hold_below(NOW + lap, SHARDS);
+            assert_eq!((far_ahead.len() == usize::from(SHARDS), position.began), (lap == 0, NOW));
             assert_eq!(position.complete_until(), expected);
             position.lanes.iter_mut().for_each(|lane| lane.advance(NOW + lap, None));
         }
