@@ -20,6 +20,7 @@ mod gossip;
 mod home;
 mod join;
 mod kept_stores;
+mod leftovers;
 mod mover;
 mod newcomer;
 mod offsets;
@@ -40,7 +41,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 pub use addresses::{load_addresses, load_moves, save_addresses};
-pub use bootstrap::{create_alone, draw_ticket, found_replicas, shards_to_found};
+pub use bootstrap::{create_alone, draw_ticket, forget_earlier_cluster, found_replicas, shards_to_found};
 pub use create::{Created, create_cluster};
 pub use directory::{load_map, save_map};
 pub use epochs::load_salvage_order;
@@ -144,6 +145,7 @@ impl Membership {
         tokio::spawn(membership.clone().keep_noting_salvages());
         tokio::spawn(membership.clone().keep_versions_rising());
         tokio::spawn(membership.clone().keep_doing_what_is_due());
+        tokio::spawn(membership.clone().keep_confirming_quiet_groups());
         tokio::spawn(membership.clone().await_first_service());
         tokio::spawn(membership.clone().settle_presumption());
         tokio::spawn(membership.clone().gossip());
