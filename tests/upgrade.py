@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Upgrades a cluster of the last release under load, by the steps of CHANGELOG.md and docs/formats.md, and restores its backup.
+"""Upgrades a cluster of an earlier release under load, by the steps of CHANGELOG.md and docs/formats.md, and restores its backup.
 
 The cluster has five regions on loopback, TLS, tokens, an encrypted backup, and gateways of both releases. `quorate-check` judges all
 that it is answered meanwhile. Beside it, writers that may see no error keep a ledger, which each restored cluster must match exactly.
@@ -189,8 +189,9 @@ def upgrade(cluster: Cluster, old: Path, new: Path, key: Path, token: str) -> di
     cluster.start_gateway(REGIONS[-1], new, token)
     cluster.run("verify")
     pause("just before the upgrade")
-    cluster.refuse("backup.key", "cluster", "upgrade")
-    shutil.copy(key, cluster.folder / "backup.key")
+    if not (cluster.folder / "backup.key").exists():
+        cluster.refuse("backup.key", "cluster", "upgrade")
+        shutil.copy(key, cluster.folder / "backup.key")
     cluster.run("cluster", "upgrade", "--dry-run")
     say(cluster.run("cluster", "upgrade").splitlines()[-1])
     eventually("the stores are converted", lambda: not any(cluster.folder.glob("data/*/state/*.blob")))
@@ -211,6 +212,9 @@ def examine(old: Path, new: Path, check: Path, folder: Path, port: int, rate: in
     indexes.write_text(INDEXES)
     cluster, is_over = Cluster(old, folder / "cluster", port, REGIONS, "--indexes", indexes), Event()
     with cluster.running(), ThreadPoolExecutor(8) as pool:
+        # A cluster at version 13 stores the key itself.
+        if "at version 13" not in cluster.run("status"):
+            shutil.copy(key, cluster.folder / "backup.key")
         cluster.run("backup", "start", "--to", backup, "--key-file", key)
         token = cluster.run("token", "create", "--access", "write", "--all-projects").strip()
         for region, binary in zip(REGIONS, [old, new, new, old, old], strict=True):
@@ -248,7 +252,7 @@ def examine(old: Path, new: Path, check: Path, folder: Path, port: int, rate: in
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("old", type=Path, help="the last release's binary")
+    parser.add_argument("old", type=Path, help="the binary of 8ca22a63 or b299f29f")
     parser.add_argument("--new", type=Path, default=BUILT / "quorate")
     parser.add_argument("--check", type=Path, default=BUILT / "quorate-check")
     parser.add_argument("--port", type=int, default=26700, help="the first of 30")
