@@ -231,7 +231,7 @@ pub fn conclude(method: Method, ending: Ending, last: Result<Message, Status>) -
         Ending::RolledBack => return Ok(Message::of(&pb::RollbackResponse {})),
         Ending::CommittedNothing(time) => {
             let reply = Results::default()
-                .into_message(true, time, &Default::default())
+                .into_message(true, time, &Default::default(), &[])
                 .expect("it has no parts that could change");
             return Ok(reply);
         }

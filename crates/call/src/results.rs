@@ -83,18 +83,27 @@ impl Results {
     }
 
     /// Encodes the reply, unless a part of it has changed. A transaction that has gone to no log has the time `now`.
-    pub fn into_message(self, transactional: bool, now: u64, offsets: &Offsets) -> Option<Message> {
+    /// Versions are dated by the `offsets`, unless they are listed as [`outdated`](quorate_entity::Dating::outdated).
+    pub fn into_message(
+        self,
+        transactional: bool,
+        now: u64,
+        offsets: &Offsets,
+        outdated: &[(u64, Offsets)],
+    ) -> Option<Message> {
+        let offsets_of = |version| outdated.iter().find(|it| it.0 == version).map_or(offsets, |it| &it.1);
         let mut results =
             Vec::from_iter(self.keys.into_iter().map(|key| pb::MutationResult { key, ..Default::default() }));
         let mut is_filled = vec![false; results.len()];
         for (places, committed) in &self.groups {
-            for (&place, result) in places.iter().zip(committed.each_result(offsets)) {
+            for (&place, result) in places.iter().zip(committed.each_result(offsets_of(committed.version))) {
                 let key = results.get_mut(place)?.key.take();
                 (results[place], is_filled[place]) = (pb::MutationResult { key, ..result }, true);
             }
         }
         let version = self.groups.first().map_or(now, |(_, committed)| committed.version);
-        let commit_time = transactional.then(|| quorate_entity::timestamp(offsets.time_of(version)));
+        let commit_time =
+            transactional.then(|| quorate_entity::timestamp(offsets_of(version).time_of(version)));
         let reply = pb::CommitResponse { mutation_results: results, index_updates: 0, commit_time };
         let message = Message::of(&reply);
         let keys = checksum_of_keys(reply.mutation_results.iter().map(|result| &result.key));
@@ -150,7 +159,7 @@ mod tests {
     /// Bug 989.
     #[test]
     fn a_commits_reply_is_not_sent_if_a_part_of_it_has_changed() {
-        assert!(of_two_groups().into_message(false, 0, &Offsets::default()).is_some());
+        assert!(of_two_groups().into_message(false, 0, &Offsets::default(), &[]).is_some());
         let flips: [fn(&mut Results); 4] = [
             |results| results.keys[0].as_mut().unwrap().path[0].id_type = Some(IdType::Id(3)),
             |results| results.groups[0].1.version ^= 1,
@@ -160,7 +169,7 @@ mod tests {
         for flip in flips {
             let mut results = of_two_groups();
             flip(&mut results);
-            assert!(results.into_message(false, 0, &Offsets::default()).is_none());
+            assert!(results.into_message(false, 0, &Offsets::default(), &[]).is_none());
         }
     }
 }

@@ -73,6 +73,7 @@ mod restored;
 mod rows;
 pub mod scan;
 mod short_bytes;
+mod stamp;
 mod stored;
 mod validate;
 mod value;
@@ -112,6 +113,7 @@ pub use read::{
 pub use read_set::{ReadSet, without_versions};
 pub use restored::{founding_head, is_of_queue, version_of};
 pub use rows::{Changes, MemoryRows, RowChange, Rows, Visit, memory_of_change, scan_changed, within};
+pub use stamp::{Dating, Horizon, Stamp};
 pub use stored::{keys_of, root_of};
 pub use validate::validate_row;
 pub use value::timestamp;

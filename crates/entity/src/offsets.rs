@@ -55,6 +55,28 @@ impl Offsets {
         self.0.last().map_or(0, |it| it.offset)
     }
 
+    /// The version from which the present offset holds, or zero.
+    pub fn risen_at(&self) -> u64 {
+        self.0.last().map_or(0, |it| it.version())
+    }
+
+    /// The offsets as they were while this was the present one.
+    #[must_use]
+    pub fn up_to(&self, offset: u64) -> Offsets {
+        Offsets(self.0.iter().copied().take_while(|it| it.offset <= offset).collect())
+    }
+
+    /// Whether the state at this version can lack writes that were acknowledged before its time, because a wrong date has put them above it.
+    pub fn may_lack_earlier_writes(&self, version: u64) -> bool {
+        let mut corrections = self.corrections().zip(&self.0);
+        corrections.any(|((corrected, _), rise)| version <= corrected && rise.after > corrected + MAX_SKEW)
+    }
+
+    /// Whether a node whose clock shows this `time` may have missed the correction that has led to the last rise.
+    pub fn may_add_to_a_wrong_date(&self, time: u64) -> bool {
+        self.0.last().is_some_and(|it| time > it.time + MAX_SKEW)
+    }
+
     /// What a commit is stamped with while the clock shows `now`. A clock that is behind the last rise does not go back over it.
     pub fn stamp(&self, now: u64) -> u64 {
         self.0.last().map_or(now, |it| now.max(it.time + 1).saturating_add(it.offset))
@@ -224,6 +246,14 @@ mod tests {
             assert_eq!(restored.time_of(version), original.time_of(version));
             assert!(restored.version_at(now + 9 * DAY, present) > present);
         }
+    }
+
+    #[test]
+    fn only_a_correction_leaves_earlier_times_without_their_writes() {
+        let (offsets, restored) = (corrected(), Offsets::default().after_restore(NOW, NOW + DAY, 0));
+        assert!(offsets.may_lack_earlier_writes(NOW - MINUTE));
+        assert!(!offsets.may_lack_earlier_writes(offsets.stamp(NOW)));
+        assert!(!restored.may_lack_earlier_writes(NOW - MINUTE));
     }
 
     #[test]

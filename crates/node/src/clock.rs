@@ -9,6 +9,10 @@
 //! when wrong wall clocks are put right. Only boot clocks advance it, and each node takes the highest that it has heard
 //! or stored.
 
+#[cfg(test)]
+mod simulation;
+mod stamper;
+
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -17,16 +21,17 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use quorate_cluster::{Clocks, Directory, Reckoning, at_the_least};
-use quorate_entity::Offsets;
-use quorate_protocol::version::Feature;
+use quorate_entity::{Offsets, Stamp};
 use quorate_protocol::{Instant, PerRegion, Quorum, RegionId};
 use quorate_storage::Store;
-use quorate_transport::micros_since_1970;
-use quorate_worker::boot_clock as now;
 use serde::{Deserialize, Serialize};
+#[cfg(not(test))]
+use {quorate_transport::micros_since_1970, quorate_worker::boot_clock as now};
 
+#[cfg(test)]
+use self::simulation::{micros_since_1970, now};
+use self::stamper::Stamper;
 use crate::dates::{Date, Dates};
-use crate::informed::Informed;
 use crate::stalled::Stalls;
 use crate::{Error, disk};
 
@@ -364,13 +369,19 @@ impl WallClock {
 
 /// A node's [`WallClock`], and the waiting for its confirmation.
 pub struct Clock {
-    pub wall: WallClock,
-    pub dates: Dates,
-    pub informed: Informed,
+    stamper: Stamper,
     /// How far this node has proved the time by which entities expire.
     pub reckoning: Mutex<Reckoning>,
     node_name: String,
     pub stalls: Stalls,
+}
+
+impl std::ops::Deref for Clock {
+    type Target = Stamper;
+
+    fn deref(&self) -> &Stamper {
+        &self.stamper
+    }
 }
 
 impl Clock {
@@ -382,9 +393,8 @@ impl Clock {
         store: Arc<Store>,
         directory: Arc<Directory>,
     ) -> quorate_storage::Result<Arc<Clock>> {
-        let wall = WallClock { directory: Some(directory), ..WallClock::new(quorum) };
-        let (dates, informed) = (Dates::load(store.clone())?, Informed::new(quorum));
-        let clock = Arc::new(Clock { wall, dates, informed, reckoning: Mutex::default(), node_name, stalls });
+        let stamper = Stamper::new(quorum, Dates::load(store.clone())?, directory);
+        let clock = Arc::new(Clock { stamper, reckoning: Mutex::default(), node_name, stalls });
         if let Some(times) = store.local_value(STORED_AS)? {
             clock.wall.resume(times, now());
         }
@@ -421,30 +431,45 @@ impl Clock {
         }
     }
 
+    /// The same once the clock is confirmed, and a stamp `is_due`.
+    async fn await_stamp(
+        &self,
+        counts: bool,
+        is_due: impl Fn() -> bool,
+        deadline: std::time::Instant,
+    ) -> Result<Stamp, Error> {
+        loop {
+            if let Some(stamp) = self.make_stamp(counts).await.filter(|_| is_due()) {
+                return Ok(stamp);
+            }
+            self.confirm_once(|| is_due() && !self.informed.is_in_doubt(), deadline).await?;
+        }
+    }
+
+    /// See [`Node::confirmed_stamp`](crate::Node::confirmed_stamp).
+    pub async fn confirmed_stamp(&self, deadline: std::time::Instant) -> Result<Stamp, Error> {
+        self.await_stamp(self.wall.quorum != Quorum::ONE, || true, deadline).await
+    }
+
     /// See [`Node::stamp_to_use`](crate::Node::stamp_to_use).
-    pub async fn stamp_to_use(&self, deadline: std::time::Instant) -> Result<u64, Error> {
-        let has_dates =
-            || self.wall.directory.as_ref().is_some_and(|it| it.map().allows(Feature::VersionOffsets));
-        let knows_offset = || self.informed.is_recent(now()) || !has_dates();
+    pub async fn stamp_to_use(&self, deadline: std::time::Instant) -> Result<Stamp, Error> {
+        let knows_offset = || self.informed.is_recent(now()) || !self.has_dates();
         let mut has_waited = false;
         loop {
-            let stamp = self.stamp_once(knows_offset, deadline).await?;
+            let stamp = self.await_stamp(true, knows_offset, deadline).await?;
             if self.has_notice_of_rise() {
                 Box::pin(self.outwait_notice(deadline)).await?;
-            } else if has_waited || self.dates.is_usual(stamp) || !has_dates() {
-                return Ok(stamp);
-            } else {
+            } else if !has_waited && self.dates.is_behind(stamp) {
                 Box::pin(self.outwait_rise(deadline)).await;
-                if let Some(date) = self.wall.confirmed_date() {
-                    Box::pin(self.dates.save(date, 0)).await;
-                }
                 has_waited = true;
+            } else if stamp.offset() == self.directory.offsets().present() {
+                return Ok(stamp);
             }
         }
     }
 
     fn has_notice_of_rise(&self) -> bool {
-        self.wall.directory.as_ref().is_some_and(|it| it.has_notice_of_rise(self.wall.running_time()))
+        self.directory.has_notice_of_rise(self.wall.running_time())
     }
 
     async fn outwait_notice(&self, deadline: std::time::Instant) -> Result<(), Error> {
@@ -469,19 +494,13 @@ impl Clock {
         }
     }
 
-    /// See [`Node::confirmed_stamp`](crate::Node::confirmed_stamp).
-    pub async fn confirmed_stamp(&self, deadline: std::time::Instant) -> Result<u64, Error> {
-        self.stamp_once(|| true, deadline).await
-    }
-
-    async fn stamp_once(
+    async fn confirm_once(
         &self,
         is_due: impl Fn() -> bool,
         deadline: std::time::Instant,
-    ) -> Result<u64, Error> {
-        let look = || is_due().then(|| self.wall.confirmed()).flatten();
-        let stamp = self.stalls.wait_unless_cut_off(look, deadline).await;
-        stamp.ok_or_else(|| Error::Unavailable {
+    ) -> Result<(), Error> {
+        let look = || (is_due() && self.wall.is_settled()).then_some(());
+        self.stalls.wait_unless_cut_off(look, deadline).await.ok_or_else(|| Error::Unavailable {
             why: format!("no majority of the regions has confirmed the clock of {} recently", self.node_name),
             sent: false,
         })

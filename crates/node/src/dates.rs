@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use quorate_entity::{Horizon, Stamp};
 use quorate_storage::Store;
 use serde::{Deserialize, Serialize};
 
@@ -122,10 +123,19 @@ impl Dates {
         self.saved.load(SeqCst) == 0
     }
 
-    /// Whether this stamp is so near the stored one that nothing needs to be done about it.
-    pub fn is_usual(&self, stamp: u64) -> bool {
-        let saved = self.saved.load(SeqCst);
-        (saved.saturating_sub(MAX_SKEW)..=saved.saturating_add(MAX_UNSAVED)).contains(&stamp)
+    /// The highest stamp that may be used without storing another.
+    pub fn horizon(&self) -> Horizon {
+        Horizon(self.highest().saturating_add(MAX_UNSAVED))
+    }
+
+    /// The highest stamp that has been stored.
+    pub fn highest(&self) -> u64 {
+        self.saved.load(SeqCst)
+    }
+
+    /// Whether this stamp is so far below that one that the clocks may have been put right.
+    pub fn is_behind(&self, stamp: Stamp) -> bool {
+        stamp.version() < self.highest().saturating_sub(MAX_SKEW)
     }
 
     /// Stores a stamp that is about to be used, unless the stored one will still cover it after this `lead`, in microseconds.

@@ -3,8 +3,11 @@
 //! A node that has missed a rise of the [offset](quorate_entity::Offsets) would stamp its commits far too low. So it stamps none
 //! unless it has lately compared maps with a majority, and a rise waits that time out for a node that is silent.
 //! See journal/bugs/bug-5943-a-node-that-has-missed-a-rise.md.
+//!
+//! A node that hears of a rise before its clock has been put right would add the offset to the wrong date. Clocks are compared together
+//! with maps, so it makes no stamp of any sort until it has done that with a majority again.
 
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -20,25 +23,46 @@ pub struct Informed {
     quorum: Quorum,
     /// When it last compared maps with a node of each other region, on the boot clock. Zero stands for never.
     compared: Mutex<PerRegion<u64>>,
+    /// What was asked before this moment counts for nothing. It changes under that lock.
+    doubted_at: AtomicU64,
+    is_in_doubt: AtomicBool,
     /// The moment since which it has done so with a majority, which commits read without the lock.
     since: AtomicU64,
 }
 
 impl Informed {
     pub fn new(quorum: Quorum) -> Informed {
-        Informed { quorum, compared: Mutex::new(quorum.each(|_| 0)), since: AtomicU64::new(0) }
+        let (doubted_at, is_in_doubt, since) = Default::default();
+        Informed { quorum, compared: Mutex::new(quorum.each(|_| 0)), doubted_at, is_in_doubt, since }
+    }
+
+    /// Forgets all that has been compared so far.
+    pub fn doubt(&self, now: Instant) {
+        let mut compared = self.compared.lock();
+        compared.iter_mut().for_each(|it| *it = 0);
+        self.doubted_at.store(now.0, SeqCst);
+        self.since.store(0, SeqCst);
+        self.is_in_doubt.store(self.quorum != Quorum::ONE, SeqCst);
+    }
+
+    /// Whether no majority has answered since then.
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt.load(SeqCst)
     }
 
     /// This node has the map of a node in another region, or a newer one. It had asked for that at `asked`.
     pub fn note(&self, region: RegionId, asked: Instant, now: Instant) {
-        // Otherwise the answer has waited out a pause.
-        if now.0.abs_diff(asked.0) < VALID_FOR.as_micros() as u64 {
-            let mut compared = self.compared.lock();
+        let mut compared = self.compared.lock();
+        let is_from_before_the_doubt = (asked.0 + 1..=now.0).contains(&self.doubted_at.load(SeqCst));
+        // A slower answer has waited out a pause.
+        if now.0.abs_diff(asked.0) < VALID_FOR.as_micros() as u64 && !is_from_before_the_doubt {
             compared[region.index()] = now.0;
             let mut moments = Vec::from_iter(compared.iter().map(|&it| if it <= now.0 { it } else { 0 }));
             moments.push(now.0);
             moments.sort_unstable();
-            self.since.store(moments[moments.len() - self.quorum.majority()], SeqCst);
+            let since = moments[moments.len() - self.quorum.majority()];
+            self.since.store(since, SeqCst);
+            self.is_in_doubt.fetch_and(since == 0, SeqCst);
         }
     }
 
@@ -79,6 +103,16 @@ mod tests {
         let informed = after(&[(1, 0, 0), (2, 1, 1), (2, 4, 4)]);
         assert_eq!([4, 5].map(|now| informed.is_recent(second(now))), [true, false]);
         assert!(Informed::new(Quorum::ONE).is_recent(second(0)));
+    }
+
+    #[test]
+    fn a_doubt_ends_only_with_a_majority_that_was_asked_after_it() {
+        let informed = after(&[(1, 0, 0), (2, 0, 0)]);
+        informed.doubt(second(2));
+        for (region, asked, is_in_doubt) in [(1, 1, true), (2, 1, true), (3, 2, true), (1, 3, false)] {
+            informed.note(RegionId::new(region), second(asked), second(3));
+            assert_eq!([informed.is_in_doubt(), !informed.is_recent(second(3))], [is_in_doubt; 2]);
+        }
     }
 
     #[test]

@@ -11,6 +11,7 @@ use futures_util::future::BoxFuture;
 use parking_lot::RwLock;
 use quorate_admission::Class;
 use quorate_cluster::ClusterMap;
+use quorate_entity::Stamp;
 use quorate_protocol::{GroupId, NodeId, Quorum, RegionSet, ReplicaStatus, Shard, Table};
 use quorate_storage::Store;
 use quorate_transport::handshake::{Accepted, Purpose};
@@ -138,12 +139,17 @@ impl Node {
         self.clock.wall.lead()
     }
 
-    /// [`Node::confirmed_stamp`], if that needs no wait.
+    /// The highest [`Node::stamp`] that this node knows to have been reached. It is ahead of that one while a rise is due.
+    pub fn highest_stamp(&self) -> u64 {
+        self.stamp().max(self.clock.dates.highest())
+    }
+
+    /// [`Node::stamp`], if a majority of the regions has confirmed the clock recently.
     pub fn stamp_if_confirmed(&self) -> Option<u64> {
         self.clock.wall.confirmed()
     }
 
-    /// A recent time that is not in the future, whatever a minority of clocks shows.
+    /// A recent time that is not in the future, whatever a minority of clocks shows. It is for replies: a close takes a [`Stamp`].
     pub fn surely_passed(&self) -> Option<u64> {
         self.clock.wall.surely_passed()
     }
@@ -154,15 +160,14 @@ impl Node {
         self.clock.wall.running_time()
     }
 
-    /// A [`Node::stamp`] that can be trusted. It fails if no majority of the
+    /// A stamp for closing a time, or for a change of the map. It fails if no majority of the
     /// regions has confirmed this node's clock recently, and none does so within two seconds.
-    pub async fn confirmed_stamp(&self, deadline: Instant) -> Result<u64, Error> {
+    pub async fn confirmed_stamp(&self, deadline: Instant) -> Result<Stamp, Error> {
         self.clock.confirmed_stamp(deadline).await
     }
 
-    /// [`Node::confirmed_stamp`] for a commit or for closing a time. The node remembers the date, so that later versions are higher even
-    /// if it turns out wrong.
-    pub async fn stamp_to_use(&self, deadline: Instant) -> Result<u64, Error> {
+    /// [`Node::confirmed_stamp`] for a client's commit, or for a time that a client is told of. It waits for a rise of the offset that is due.
+    pub async fn stamp_to_use(&self, deadline: Instant) -> Result<Stamp, Error> {
         self.clock.stamp_to_use(deadline).await
     }
 

@@ -2,6 +2,7 @@
 
 use quorate_sim::spanning::{
     Reached, SpanRule, run_script, run_seed, run_seed_with_finishes, run_seed_with_numbers,
+    run_seed_with_rises,
 };
 
 /// A script, and the harm that comes of it without the rule. `sim/src/spanning/mod.rs` has the commands.
@@ -71,6 +72,9 @@ fn trap(rule: SpanRule) -> (&'static str, &'static str) {
             ("begin T wab; run T but decide; busy b; again T U; step U; run T; run U", PART)
         }
         SpanRule::OnlyTheirPrimaryResolves => ("idle; begin T wab; busy b; again T U; run U; run T", PART),
+        SpanRule::OneOffsetForAllSteps => {
+            ("idle; begin T wab; run T but lock; rise; run T", "stored another time")
+        }
     }
 }
 
@@ -259,4 +263,21 @@ fn the_seeds_notice_when_a_rule_is_broken() {
         println!("without {rule:?}: {failure:?}");
         assert!(failure.is_some(), "no seed fails without {rule:?}");
     }
+}
+
+#[test]
+fn a_commit_reports_the_time_that_it_has_stored_although_the_offset_rises() {
+    // A floor lifts the version of a commit that was stamped before the rise.
+    for program in ["wa; run T but commit", "wab; run T but finish"] {
+        let reached = run_script(&format!("idle; begin T {program}; rise; cut C; run C; run T")).unwrap();
+        assert!(reached.contains("T commits"), "{program}");
+    }
+    // The second node finds a Lock of the first.
+    let reached = run_script("idle; begin T wab; run T but finish; crash T; rise; again T U; run U").unwrap();
+    assert!(!reached.contains("T commits"));
+    seeds().for_each(|seed| _ = run_seed_with_rises(seed).unwrap());
+    SpanRule::switch_off(Some(SpanRule::OneOffsetForAllSteps));
+    assert!(
+        seeds().any(|seed| run_seed_with_rises(seed).is_err_and(|why| why.contains("stored another time")))
+    );
 }

@@ -3,7 +3,7 @@
 #![allow(async_fn_in_trait, reason = "no future leaves its thread")]
 
 use futures_util::future::join_all;
-use quorate_entity::{Commit, OutboxPage, Parcel};
+use quorate_entity::{Commit, OutboxPage, Parcel, Stamp};
 use quorate_protocol::rules::QueueRule;
 use quorate_protocol::{GroupId, Txn};
 
@@ -12,7 +12,7 @@ use crate::spanning::Logs;
 /// A node that delivers letters. What it sends to [`Logs`] should wait for intents, as a commit does.
 pub trait Courier: Logs {
     /// A stamp of the present time that a majority has confirmed.
-    async fn stamp(&self) -> Result<u64, Self::Error>;
+    async fn stamp(&self) -> Result<Stamp, Self::Error>;
 
     /// The page of an outbox that begins with the `first` receiver, in a confirmed state that has at least this version.
     async fn collect(&self, sender: GroupId, first: GroupId, version: u64)
@@ -53,6 +53,7 @@ async fn hand_out<C: Courier>(
         return Ok(None);
     }
     // A backup that reaches this stamp has all that was acknowledged before it, and so has the deliveries.
-    let removal = Commit::remove(arrived, courier.stamp().await?.max(latest.saturating_add(1))).into_txn();
+    let removal =
+        Commit::remove(arrived, courier.stamp().await?.version().max(latest.saturating_add(1))).into_txn();
     Ok(courier.send(sender, Txn { tenant: parcels[0].txn.tenant, ..removal }).await?.version())
 }

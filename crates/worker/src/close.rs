@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
+use quorate_entity::Stamp;
 use quorate_protocol::{Answer, Footprint, Freshness, GroupId, Host, Partition, ReadStamp, Shard};
 
 use crate::{AttemptError, Driver, Worker};
@@ -77,9 +78,9 @@ impl Worker {
         self.shared.lowest_floor.store(floors.into_iter().flatten().min().unwrap_or(0), Relaxed);
     }
 
-    /// [Tells](Host::set_date) every partition of a time that has surely passed.
-    pub async fn set_date(&self, date: u64) {
-        let now = crate::boot_clock();
+    /// [Tells](Host::set_date) every partition of the date, if it is confirmed.
+    pub async fn set_date(&self, date: Option<Stamp>) {
+        let (now, date) = (crate::boot_clock(), date.map_or(0, Stamp::surely_passed));
         let tell = |partition| {
             self.shared
                 .owners
@@ -88,10 +89,14 @@ impl Worker {
         join_all((0..self.options().partitions).map(tell)).await;
     }
 
-    /// Closes a time that has passed in all of this node's shards, so that a reply can have a recent time without a wait.
+    /// Closes the time of `age` microseconds ago in all of this node's shards, so that a reply can have a recent time without a wait.
     /// A shard whose floor is far behind only stays closed up to that, unless it is being read, and the date `is_trusted`.
     /// One that has no floor gets its first if the date `may_begin` that.
-    pub async fn keep_closed(&self, time: u64, [may_begin, is_trusted]: [bool; 2]) {
+    ///
+    /// No stamp falls below a rise of the offset again, so floors follow a rise whatever the date is, once it has that age.
+    pub async fn keep_closed(&self, now: Stamp, age: u64, [may_begin, is_trusted]: [bool; 2]) {
+        let time = now.surely_passed().saturating_sub(age);
+        let risen_at = if now.risen_at() <= time { now.risen_at() } else { 0 };
         let close = move |partition| {
             self.shared.owners.call(partition, move |worker| async move {
                 let (options, driver) = (worker.options(), worker.driver(partition));
@@ -106,9 +111,13 @@ impl Worker {
                     .map(Shard)
                     .filter(|it| it.partition(options.partitions) == partition);
                 let (due, behind): (Vec<_>, Vec<_>) = shards.partition(is_due);
+                let is_below_rise = |&shard: &Shard| {
+                    (UNWRITTEN + 1..risen_at).contains(&driver.look(|host, _| host.floor(shard)))
+                };
+                let (below_rise, behind): (Vec<_>, Vec<_>) = behind.into_iter().partition(is_below_rise);
                 let floor = driver.look(|host, _| behind.iter().map(|&it| host.floor(it)).min().unwrap_or(0));
                 let end = Instant::now() + MAX_IDLE_WAIT;
-                for (shards, time) in [(due, time), (behind, floor)] {
+                for (shards, time) in [(due, time), (below_rise, risen_at), (behind, floor)] {
                     driver.close_idly(&shards, time, LOOK_IDLY_EVERY, |_| Instant::now() < end).await;
                 }
             })

@@ -97,8 +97,11 @@ async fn is_lost(node: &Node, group: GroupId) -> bool {
 
 /// Empties this node's copy, and makes that the copy of all.
 pub async fn empty(node: &Arc<Node>, group: GroupId) -> Answer<()> {
-    let now =
-        node.confirmed_stamp(Instant::now() + QUICK_TIMEOUT).await.map_err(|error| error.to_string())?;
+    let now = node
+        .confirmed_stamp(Instant::now() + QUICK_TIMEOUT)
+        .await
+        .map_err(|error| error.to_string())?
+        .version();
     let mut state = GivenUp::new(now, node.running_time());
     if group == quorate_node::ID_COUNTER_GROUP {
         state.begin_with(crate::datastore::restart_of_counter()).map_err(|error| error.to_string())?;

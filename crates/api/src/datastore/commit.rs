@@ -99,9 +99,10 @@ impl Call<'_> {
         };
         sending.await.map_err(|why| results.explain(why, self.caller.library))?;
         self.report_version(results.version());
-        let (now, offsets) = (self.node.stamp(), self.router.offsets());
-        let reply =
-            self.in_proportion(size, move || results.into_message(transactional, now, &offsets)).await;
+        let (now, offsets, outdated) = (self.node.stamp(), self.router.offsets(), self.outdated.take());
+        let reply = self
+            .in_proportion(size, move || results.into_message(transactional, now, &offsets, &outdated))
+            .await;
         reply.ok_or_else(|| errors::results_changed(self.caller.library, self.handle.is_some()))
     }
 

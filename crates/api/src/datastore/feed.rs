@@ -19,9 +19,7 @@ impl Call<'_> {
                 "the feed needs a cluster at version 14. Run `quorate cluster upgrade`.",
             ));
         }
-        let stamp = self.node.stamp_to_use(self.deadline).await.map_err(failed_harmlessly)?;
-        // Closing a time that only this node's clock has reached would put all later versions there.
-        let time = self.node.surely_passed().unwrap_or(stamp).min(stamp);
+        let time = self.node.stamp_to_use(self.deadline).await.map_err(failed_harmlessly)?.surely_passed();
         let paging = self.router.changes(selection, range, &position, time, self.deadline);
         let (groups, rest) = paging.await.map_err(|error| match error {
             FeedError::BadPosition(_) => Status::invalid_argument(error.to_string()),

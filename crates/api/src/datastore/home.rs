@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::{try_join, try_join_all};
 use quorate_call::errors;
-use quorate_entity::{Bustle, Check, Commit, Format, Heed, Holder, Outcome, Read, ReadSet};
+use quorate_entity::{Bustle, Check, Commit, Dating, Format, Heed, Holder, Outcome, Read, ReadSet, Stamp};
 use quorate_node::Error;
 use quorate_protocol::{GroupId, Tenant, Txn, TxnId};
 use quorate_route::WRITE_LIFE;
@@ -47,6 +47,7 @@ struct Home<'a> {
     first: Option<GroupId>,
     /// A direct caller's referral to that group.
     referral: Cell<Option<Referral>>,
+    dating: Dating,
 }
 
 impl Call<'_> {
@@ -61,7 +62,12 @@ impl Call<'_> {
         let (first, referral) =
             open.as_mut().map(|it| (it.group, it.held.referral.take())).unwrap_or_default();
         let (began, end, referral) = (Instant::now(), self.deadline.into(), referral.into());
-        home::commit(&Home { call: self, way, began, end, size, first, referral }, open, writes).await
+        let home = Home { call: self, way, began, end, size, first, referral, dating: Dating::default() };
+        let outcome = home::commit(&home, open, writes).await?;
+        self.outdated
+            .borrow_mut()
+            .extend(outcome.version().zip(home.dating.outdated(&self.router.offsets())));
+        Ok(outcome)
     }
 }
 
@@ -223,8 +229,8 @@ impl States for Home<'_> {
 }
 
 impl Committer for Home<'_> {
-    async fn stamp(&self) -> Result<u64, Status> {
-        self.call.stamp().await
+    async fn stamp(&self) -> Result<Stamp, Status> {
+        self.call.stamp().await.inspect(|&it| self.dating.note(it))
     }
 
     fn may_close(&self, version: u64) -> bool {

@@ -122,6 +122,8 @@ struct Call<'a> {
     pass: Option<&'a Pass>,
     /// Its place among the calls in progress, unless that is with the worker that has its connection.
     permit: Option<RefCell<Permit>>,
+    /// The versions of those of its commits that were stamped before the last rise, each with the offsets that held then.
+    outdated: RefCell<Vec<(u64, quorate_entity::Offsets)>>,
     began: Instant,
     deadline: Instant,
 }
@@ -355,6 +357,7 @@ impl Datastore {
             caller,
             pass,
             permit,
+            outdated: RefCell::default(),
             deadline,
         };
         if let Some(home) = call.distant_home()
@@ -394,6 +397,7 @@ impl Datastore {
             caller,
             pass,
             permit,
+            outdated: RefCell::default(),
             deadline,
         }
     }
@@ -429,7 +433,7 @@ async fn count_if_large(
 impl Call<'_> {
     /// The time to stamp a transaction with. It is the last step before anything is sent to a log, so it
     /// also checks the caller's token again.
-    async fn stamp(&self) -> Result<u64, Status> {
+    async fn stamp(&self) -> Result<quorate_entity::Stamp, Status> {
         let stamp = self.node.stamp_to_use(self.deadline).await.map_err(failed_harmlessly)?;
         if let Some(pass) = self.pass {
             pass.confirm(self.deadline).await?;

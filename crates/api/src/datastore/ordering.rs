@@ -4,6 +4,8 @@
 //! disregards a version that is further ahead of its own clock than another right clock can be. So a group whose versions
 //! lie in the future passes them on to no other. See journal/bugs/bug-4602-unrelated-groups-get-their-versions-in-the-order-of-clocks.md.
 
+use quorate_entity::Stamp;
+
 use super::Call;
 
 /// A node corrects a clock that is half a second from the median, so two nodes' stamps differ by less than this, in microseconds.
@@ -15,9 +17,9 @@ fn is_plausible(version: u64, stamp: u64) -> bool {
 
 impl Call<'_> {
     /// Raises this node's `stamp` above the commits that the caller's gateway has answered.
-    pub(super) fn after_earlier_commits(&self, stamp: u64) -> u64 {
-        let earlier = self.caller.needs.above_version.filter(|&it| is_plausible(it, stamp));
-        earlier.map_or(stamp, |it| stamp.max(it + 1))
+    pub(super) fn after_earlier_commits(&self, stamp: Stamp) -> Stamp {
+        let earlier = self.caller.needs.above_version.filter(|&it| is_plausible(it, stamp.version()));
+        earlier.map_or(stamp, |it| stamp.at_least(it + 1))
     }
 
     /// Tells the caller's gateway the version of its commit.

@@ -30,6 +30,12 @@ pub(super) const BATCH_FIELD: u32 = 1;
 /// The most that [`put`] adds.
 pub const MAX_BYTES: usize = 20;
 
+pub(super) fn from_before_a_rise() -> Status {
+    Status::failed_precondition(
+        "read_time is from before the cluster was restored, or before its clocks were put right. Use a later time.",
+    )
+}
+
 impl Call<'_> {
     /// The version that a client means by this `read_time`.
     pub(super) async fn version_at(&self, time: u64) -> u64 {
@@ -42,10 +48,11 @@ impl Call<'_> {
         if self.node.stamp_if_confirmed().is_some() {
             _ = self.node.stamp_to_use(self.deadline).await;
         }
-        let (offsets, now) = (self.router.offsets(), self.node.stamp());
+        // A time of a wrong date that this node has used keeps its meaning until the offset has risen above it.
+        let (offsets, now, reached) = (self.router.offsets(), self.node.stamp(), self.node.highest_stamp());
         match handle.map(|it| self.node.running_time().saturating_sub(it.begun)) {
-            Some(age) => offsets.version_since(time, now.saturating_sub(age), now),
-            None => offsets.version_at(time, now),
+            Some(age) => offsets.version_since(time, now.saturating_sub(age), reached),
+            None => offsets.version_at(time, reached),
         }
     }
 
@@ -59,7 +66,8 @@ impl Call<'_> {
     /// The read closes the time, and so puts all later versions above it. It therefore waits until a confirmed clock has got there.
     pub(super) async fn at(&self, time: u64) -> Result<Consistency, Status> {
         self.check_time(time)?;
-        let now = self.node.confirmed_stamp(self.deadline).await.map_err(errors::failed_harmlessly)?;
+        let now =
+            self.node.confirmed_stamp(self.deadline).await.map_err(errors::failed_harmlessly)?.version();
         self.check_time(time)?;
         if time > now {
             tokio::time::sleep(Duration::from_micros((time - now).min(MAX_LEAD_MICROS))).await;
@@ -108,6 +116,7 @@ impl Call<'_> {
         match time {
             _ if (self.oldest_time(now)..=now + MAX_LEAD_MICROS).contains(&time) => Ok(()),
             _ if confirmed.is_none() || (now..now + MAX_DOUBT_MICROS).contains(&time) => {
+                // An export knows these words.
                 Err(Status::unavailable(
                     "read_time is not in the last hour by this node's clock, which may be wrong. Try again.",
                 ))
@@ -116,9 +125,7 @@ impl Call<'_> {
             _ if self.router.offsets().time_of(now).saturating_sub(self.router.offsets().time_of(time))
                 < MAX_AGE_MICROS =>
             {
-                Err(Status::failed_precondition(
-                    "read_time is from before the cluster was restored, or before its clocks were put right. Use a later time.",
-                ))
+                Err(from_before_a_rise())
             }
             _ => Err(Status::failed_precondition(
                 "read_time is more than an hour ago. For older states, use `quorate restore` with a backup.",
@@ -154,7 +161,11 @@ impl Call<'_> {
 /// [`Call::read_time_of`], where there is no call.
 pub fn read_time_of(datastore: &Datastore, version: u64) -> Option<u64> {
     let offsets = datastore.router.offsets();
-    if offsets.is_empty() { Some(version) } else { offsets.read_time_of(version, datastore.node.stamp()) }
+    if offsets.is_empty() {
+        Some(version)
+    } else {
+        offsets.read_time_of(version, datastore.node.highest_stamp())
+    }
 }
 
 /// [`Call::version_within`], where there is no call.

@@ -188,8 +188,8 @@ impl Backups {
         let followed = self.followed.lock().entry(shard).or_default().clone();
         let mut followed = followed.lock().await;
         followed.asked = Some(Instant::now());
-        node.confirmed_stamp(Instant::now() + BARRIER_TIMEOUT).await.map_err(text)?;
-        let (now, running) = (self.common_time(), node.running_time());
+        let stamp = node.confirmed_stamp(Instant::now() + BARRIER_TIMEOUT).await.map_err(text)?;
+        let (now, running) = (stamp.surely_passed(), node.running_time());
         let time = now.max(goal.0);
         // Closing a wrong date would put all later versions there. So a clock that no other has checked closes only what versions have used.
         let firm = if self.has_one_clock() { goal.0 } else { time };

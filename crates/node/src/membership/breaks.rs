@@ -20,7 +20,7 @@ impl Membership {
             return Ok(());
         }
         let deadline = Instant::now() + TIMEOUT;
-        let now = self.node.clock.confirmed_stamp(deadline).await?;
+        let now = self.node.clock.confirmed_stamp(deadline).await?.version();
         self.change_map(deadline, |map| map.note_choice(group, now)).await
     }
 
@@ -47,7 +47,7 @@ impl Membership {
             return Ok(());
         }
         let deadline = Instant::now() + TIMEOUT;
-        let now = self.node.clock.confirmed_stamp(deadline).await?;
+        let now = self.node.clock.confirmed_stamp(deadline).await?.version();
         self.change_map(deadline, |map| map.note_salvages(&salvages, now)).await
     }
 }

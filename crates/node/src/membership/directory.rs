@@ -81,6 +81,7 @@ impl MapCopy {
         let (directory, store, peers, workers) =
             (directory.clone(), store.clone(), peers.clone(), workers.clone());
         let (changed, me) = (self.changed.clone(), self.node.id);
+        let clock = self.node.clock.clone();
         disk::on_storing_thread(move || {
             let ours = directory.map();
             // A salvage can bring back a map from before an upgrade.
@@ -100,6 +101,7 @@ impl MapCopy {
                 save_map(&store, &map).unwrap_or_else(|error| workers.failure().report(error));
                 tracing::debug!(map.version, "adopted a newer map");
                 let map = Arc::new(map);
+                clock.expect_offsets(&map.offsets());
                 directory.replace(map.clone());
                 changed.send_replace(());
                 peers.enforce(&map);

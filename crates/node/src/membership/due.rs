@@ -235,7 +235,7 @@ impl Membership {
         deadline: Instant,
     ) -> Result<Outcome, Error> {
         let (clock, routers) = (&self.node.clock, &self.node.routers);
-        let now = clock.stamp_to_use(deadline).await?;
+        let now = clock.stamp_to_use(deadline).await?.version();
         let commit = make(TxnId(rand::random()), clock.wall.running_time(), now);
         let send = move |router: Rc<Router>| async move {
             let commit = commit.in_format(router.format_of_writes()).dated_by(&router.offsets());

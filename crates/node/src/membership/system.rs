@@ -85,7 +85,8 @@ impl Membership {
                 return Ok(());
             }
             after.version += 1;
-            let (id, now) = (TxnId(rand::random()), self.node.clock.confirmed_stamp(deadline).await?);
+            let (id, now) =
+                (TxnId(rand::random()), self.node.clock.confirmed_stamp(deadline).await?.version());
             let txn =
                 Commit::new(id, self.node.clock.wall.running_time(), now, observed, vec![upsert(&after)?])
                     .into_txn();

@@ -116,7 +116,7 @@ impl Round<'_> {
     /// A page without the silent receivers' parcels.
     async fn pack(&self, sender: GroupId, first: GroupId, version: u64) -> Result<OutboxPage, Error> {
         let reply = self.read(sender, first, version).await?;
-        let (now, bytes, router) = (self.stamp().await?, reply.body.len(), self.router);
+        let (now, bytes, router) = (self.stamp().await?.version(), reply.body.len(), self.router);
         let (format, offsets) = (router.format_of_writes(), router.offsets().clone());
         let pack = move || OutboxPage::pack(sender, &reply, now, format, &offsets);
         let page = if bytes > MAX_INLINE_BYTES {
@@ -150,7 +150,7 @@ impl Logs for Round<'_> {
 }
 
 impl Courier for Round<'_> {
-    async fn stamp(&self) -> Result<u64, Error> {
+    async fn stamp(&self) -> Result<quorate_entity::Stamp, Error> {
         self.router.clock.stamp_to_use(soon()).await
     }
 

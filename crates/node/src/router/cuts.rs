@@ -52,20 +52,23 @@ impl Router {
         let (mut date_of_boot, mut steady_since) = (None, Instant::now());
         loop {
             if self.keeps_times_closed() && self.replicas().directory.map().allows(Feature::FloorReserve) {
-                self.worker().set_date(self.clock.wall.surely_passed().unwrap_or(0)).await;
+                self.worker().set_date(self.clock.stamp_if_confirmed().await).await;
             }
             tokio::time::sleep(LOOK_EVERY).await;
             self.worker().note_floors().await;
-            if let Some(now) = self.clock.wall.surely_passed().filter(|_| self.keeps_times_closed()) {
-                let booted = now.saturating_sub(boot_clock().0);
+            if self.keeps_times_closed()
+                && let Some(now) = self.clock.stamp_if_confirmed().await
+            {
+                let booted = now.surely_passed().saturating_sub(boot_clock().0);
                 if booted.abs_diff(*date_of_boot.get_or_insert(booted)) > MAX_AHEAD_MICROS {
                     (date_of_boot, steady_since) = (Some(booted), Instant::now());
                 }
                 let first = FIRST_TRUSTED_AFTER.min(Duration::from_micros(self.clock.wall.running_time()));
-                let time = now.saturating_sub(RECENT_MICROS / 2);
+                let time = now.surely_passed().saturating_sub(RECENT_MICROS / 2);
                 self.worker()
                     .keep_closed(
-                        time - time % STEP_MICROS,
+                        now,
+                        RECENT_MICROS / 2 + time % STEP_MICROS,
                         [first, TRUSTED_AFTER].map(|it| steady_since.elapsed() >= it),
                     )
                     .await;
@@ -74,9 +77,11 @@ impl Router {
     }
 
     /// The time from which a `read_time`'s age counts. After a long stop the floors lag, and replies can name no later time.
+    /// They lag after a rise of the offset too, but a time from before that can lack what was written under the wrong date.
     pub fn age_counts_from(&self, now: u64) -> u64 {
         let lags = |&floor: &u64| floor > UNWRITTEN && floor.saturating_add(MAX_AHEAD_MICROS) < now;
-        Some(self.worker().lowest_floor()).filter(|it| self.keeps_times_closed() && lags(it)).unwrap_or(now)
+        let lagging = Some(self.worker().lowest_floor()).filter(|it| self.keeps_times_closed() && lags(it));
+        lagging.map_or(now, |floor| floor.max(self.offsets().risen_at()).min(now))
     }
 
     /// Whether a client will soon be let read at this time. Only the clock counts, or clients could raise the floors without end.

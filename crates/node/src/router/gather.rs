@@ -315,7 +315,9 @@ impl<'a> Gather<'a> {
         let clock = &self.router.clock;
         async move {
             match node == peers.me {
-                true => peers.worker.gather(&request, &logs, clock.wall.surely_passed(), deadline).await,
+                true => {
+                    peers.worker.gather(&request, &logs, clock.stamp_if_confirmed().await, deadline).await
+                }
                 false => WorkerRequest::Gather(request).ask(&peers.client, node, deadline).await,
             }
         }

@@ -91,7 +91,7 @@ impl Router {
                     Box::pin(self.worker().gather(
                         &request,
                         &self.settler(deadline),
-                        self.clock.wall.surely_passed(),
+                        self.clock.stamp_if_confirmed().await,
                         deadline,
                     ))
                     .await

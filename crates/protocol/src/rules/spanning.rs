@@ -63,6 +63,8 @@ rules! {
     ReferralMeetsThePrimarysLock,
     /// Intents are resolved only by the answer of the primary that they name, and never by that of a group that it refers to.
     OnlyTheirPrimaryResolves,
+    /// A transaction aborts if the offset has risen since one of its Locks was stamped.
+    OneOffsetForAllSteps,
 }
 
 switched_by_thread!(SpanRule);

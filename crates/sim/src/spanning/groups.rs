@@ -77,6 +77,8 @@ pub struct Write {
     /// The number of the work that has written it.
     pub by: usize,
     pub version: u64,
+    /// Its update time as it is stored.
+    pub time: u64,
     /// In milliseconds.
     pub request_time: Option<i64>,
     /// The number that its work has taken.
@@ -97,6 +99,7 @@ pub struct Groups {
     pub running_time: u64,
     /// It may stand still or go back.
     pub wall_clock: u64,
+    pub offsets: quorate_entity::Offsets,
     pub reached: Reached,
     /// Whether a commit that begins now may have its primary take a Finish.
     pub may_finish: bool,
@@ -127,7 +130,8 @@ pub fn found(reply: &Reply) -> Option<Write> {
         ValueType::IntegerValue(number) => Some(number),
         _ => None,
     });
-    Some(Write { by: by as usize, version: result.version as u64, request_time, number })
+    let time = result.update_time.map(|it| it.seconds as u64 * 1_000_000 + it.nanos as u64 / 1000)?;
+    Some(Write { by: by as usize, version: result.version as u64, time, request_time, number })
 }
 
 /// The last of these states up to a time.
@@ -156,6 +160,10 @@ pub async fn ask(
 }
 
 impl Groups {
+    pub fn time(&self) -> u64 {
+        (1 << 40) + self.wall_clock
+    }
+
     pub fn tick(&mut self) -> u64 {
         self.running_time += 1;
         self.running_time

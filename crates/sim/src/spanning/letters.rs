@@ -46,7 +46,7 @@ impl Logs for Postman {
 }
 
 impl Courier for Postman {
-    async fn stamp(&self) -> Result<u64, Lost> {
+    async fn stamp(&self) -> Result<quorate_entity::Stamp, Lost> {
         Ok(self.0.stamp())
     }
 
@@ -59,9 +59,9 @@ impl Courier for Postman {
         Ok(OutboxPage::pack(
             sender,
             &reply,
-            self.0.stamp(),
+            self.0.stamp().version(),
             quorate_entity::Format::NEWEST,
-            &Default::default(),
+            &self.0.groups.borrow().offsets,
         )
         .unwrap())
     }

@@ -20,6 +20,7 @@
 //! | `old` | From now on every primary is locked, as at first |
 //! | `merge T` | Delivers T's next request, and gives its answer also to those with the same id |
 //! | `wait 5` | Five milliseconds pass |
+//! | `rise` | The offset rises above a date that is a day ahead |
 //! | `forget a` | So much time passes that `a` forgets all outcomes |
 
 mod groups;
@@ -52,6 +53,7 @@ struct World {
     groups: Rc<RefCell<Groups>>,
     tasks: Vec<Task>,
     works: Vec<Rc<Work>>,
+    has_rises: bool,
 }
 
 /// Runs commands that are separated by semicolons, lets all that is left end, and fails with a promise that does not hold.
@@ -83,6 +85,11 @@ pub fn run_seed_with_numbers(seed: u64) -> Result<Reached, String> {
     run_at_random(world, seed, seed.is_multiple_of(4), true)
 }
 
+/// The same while the offset rises now and then.
+pub fn run_seed_with_rises(seed: u64) -> Result<Reached, String> {
+    run_at_random(World { has_rises: true, ..World::default() }, seed, false, seed.is_multiple_of(2))
+}
+
 fn run_at_random(
     mut world: World,
     seed: u64,
@@ -99,6 +106,9 @@ fn run_at_random(
     for step in 1..=600 {
         if step % 50 == 0 {
             world.obey("cut somebody");
+        }
+        if world.has_rises && random.u8(..40) == 0 {
+            world.obey("rise");
         }
         let (new, group) = (world.works.len(), &some(&mut random)[..1]);
         let old = new.saturating_sub(random.usize(1..5));
@@ -178,6 +188,10 @@ impl World {
             }
             ["tire", _] => work.unwrap().is_tired.set(true),
             ["wait", ms] => groups.borrow_mut().wall_clock += 1000 * ms.parse::<u64>().unwrap(),
+            ["rise"] => {
+                let (time, highest) = (groups.borrow().time(), node("").stamp().version() + 86_400_000_000);
+                groups.borrow_mut().offsets.rise_above(highest, time).unwrap();
+            }
             ["forget", name] => groups.borrow_mut().forget(group(name)),
             ["run", name, ref but @ ..] => {
                 self.deliver(|it| it.sender == name.trim_matches('-') && !it.is(but.get(1..)))

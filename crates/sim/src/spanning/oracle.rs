@@ -25,6 +25,13 @@ pub fn judge(works: &[Rc<Work>], writes: &[Vec<Write>]) -> Result<(), String> {
             acknowledged.is_none_or(|(_, told)| Some(told) == version),
             "has not applied as it was told",
         )?;
+        // An outcome does not say under which offset it was stamped, so a second node can only guess that.
+        let told = work.time.get().filter(|_| work.runs.get() == 1);
+        let mut stored = writes.iter().flatten().filter(|it| it.by == number).map(|it| it.time);
+        require(
+            told.is_none_or(|told| stored.all(|it| it == told)),
+            "has stored another time than it was told",
+        )?;
         for &(group, shown) in work.shown.borrow().iter() {
             require(
                 version.is_none() || version > shown.map(|it| it.version),

@@ -5,7 +5,9 @@ use std::rc::Rc;
 use std::task::Poll;
 
 use futures_util::future::try_join_all;
-use quorate_entity::{Basis, Bustle, Check, Commit, Dealing, Heed, Holder, Outcome, Read, ReadSet};
+use quorate_entity::{
+    Basis, Bustle, Check, Commit, Dating, Dealing, Heed, Holder, Horizon, Outcome, Read, ReadSet, Stamp,
+};
 use quorate_protocol::{Footprint, GroupId, Instant, Slot, Tenant, Txn, TxnId};
 use quorate_txn::home::{self, Writes};
 use quorate_txn::spanning::{self, Checked, Claim, Committer, Failure, Logs, Plan, States};
@@ -30,6 +32,9 @@ pub struct Work {
     pub shown: RefCell<Vec<(usize, Option<Write>)>>,
     /// When it was first told that it had committed, and at which version.
     pub acknowledged: Cell<Option<(u64, u64)>>,
+    /// The update time that it was told, and by how many nodes its commit has been run.
+    pub time: Cell<Option<u64>>,
+    pub runs: Cell<usize>,
     /// It was told that it never commits.
     pub is_denied: Cell<bool>,
     /// It waits for locks no longer.
@@ -73,7 +78,7 @@ pub struct Node {
 }
 
 /// A node while it runs a work's commit.
-struct Home<'a>(&'a Node, &'a Work, Cell<Option<Leftover>>);
+struct Home<'a>(&'a Node, &'a Work, Cell<Option<Leftover>>, Dating);
 
 /// What [`spanning::finish`] is to be given once a commit has ended.
 type Leftover = (Holder, Vec<GroupId>, Option<Option<u64>>);
@@ -83,11 +88,13 @@ impl Node {
         let mut reads = Reads::default();
         for groups in &work.lookups {
             let (earlier, renew) = (reads.claims(), |group, slot| reads.renew(group, slot));
-            let Some((shown, seen)) =
-                spanning::read(&Home(&self, &work, Cell::default()), earlier, renew, async || {
-                    self.look_up(groups).await
-                })
-                .await?
+            let Some((shown, seen)) = spanning::read(
+                &Home(&self, &work, Cell::default(), Dating::default()),
+                earlier,
+                renew,
+                async || self.look_up(groups).await,
+            )
+            .await?
             else {
                 return Ok(());
             };
@@ -117,8 +124,14 @@ impl Node {
 
     /// Reads all groups at the present time, or at the highest version if that is later.
     pub async fn cut(self) -> Result<(), Lost> {
-        let time =
-            self.groups.borrow().writes.iter().flatten().map(|it| it.version).fold(self.stamp(), u64::max);
+        let time = self
+            .groups
+            .borrow()
+            .writes
+            .iter()
+            .flatten()
+            .map(|it| it.version)
+            .fold(self.stamp().version(), u64::max);
         try_join_all((0..GROUPS).map(|group| self.ask("cut", id_of(group), Asked::Cut(time)))).await.map(drop)
     }
 
@@ -144,8 +157,14 @@ impl Node {
             true => Writes::One(Some(first), mutations),
             false => Writes::Across(Plan::new(mutations)),
         };
-        let home = Home(self, work, Cell::default());
-        _ = home::commit(&home, Some(open), writes).await.inspect(|it| self.tell(work, it));
+        let home = Home(self, work, Cell::default(), Dating::default());
+        work.runs.update(|it| it + 1);
+        if let Ok(outcome) = home::commit(&home, Some(open), writes).await {
+            self.tell(work, &outcome);
+            let offsets = self.groups.borrow().offsets.clone();
+            let offsets = home.3.outdated(&offsets).unwrap_or(offsets);
+            work.time.set(outcome.version().map(|it| offsets.time_of(it)));
+        }
         let Some((holder, others, known)) = home.2.take() else { return Ok(()) };
         spanning::finish(self, holder, &others, known).await
     }
@@ -186,8 +205,9 @@ impl Node {
         work.is_denied.update(|was| was || matches!(Fate::of(outcome), Fate::Refused | Fate::Cancelled));
     }
 
-    pub fn stamp(&self) -> u64 {
-        (1 << 40) + self.groups.borrow().wall_clock
+    pub fn stamp(&self) -> Stamp {
+        let groups = self.groups.borrow();
+        Horizon::NONE.stamp(&groups.offsets, groups.time(), 0).unwrap()
     }
 
     pub async fn ask(&self, sort: &'static str, group: GroupId, asked: Asked) -> Result<Answer, Lost> {
@@ -255,8 +275,11 @@ impl home::Home for Home<'_> {
 
     async fn send_whole(&self, group: GroupId, commit: Commit, _: usize) -> Result<Outcome, Failure<Lost>> {
         let in_doubt = |error| Failure { error, may_commit: true };
-        let has_numbers = self.0.groups.borrow().has_numbers;
-        let commit = if has_numbers { commit.in_format(quorate_entity::Format::NEWEST) } else { commit };
+        let (has_numbers, offsets) =
+            (self.0.groups.borrow().has_numbers, self.0.groups.borrow().offsets.clone());
+        let is_new = has_numbers || !offsets.is_empty();
+        let commit =
+            if is_new { commit.in_format(quorate_entity::Format::NEWEST).dated_by(&offsets) } else { commit };
         loop {
             match self.0.append("commit", group, commit.clone().into_txn()).await.map_err(in_doubt)? {
                 Outcome::Blocked(holder) => _ = self.await_release(group, holder).await.map_err(in_doubt)?,
@@ -297,7 +320,8 @@ impl Logs for Home<'_> {
 }
 
 impl Committer for Home<'_> {
-    async fn stamp(&self) -> Result<u64, Lost> {
+    async fn stamp(&self) -> Result<Stamp, Lost> {
+        self.3.note(self.0.stamp());
         Ok(self.0.stamp())
     }
 
@@ -326,7 +350,11 @@ impl Committer for Home<'_> {
     }
 
     async fn pack(&self, group: GroupId, step: Commit) -> Result<Txn, Lost> {
-        Ok(step.in_format(quorate_entity::Format::NEWEST).into_checked_txn(group).unwrap())
+        Ok(step
+            .in_format(quorate_entity::Format::NEWEST)
+            .dated_by(&self.0.groups.borrow().offsets)
+            .into_checked_txn(group)
+            .unwrap())
     }
 
     async fn send_for_client(&self, group: GroupId, txn: Txn) -> Result<Outcome, Lost> {

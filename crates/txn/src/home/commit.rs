@@ -114,7 +114,7 @@ async fn in_one_group<H: Home>(
         home.end_reads(open, written, to_check.as_ref()).await.map_err(Failure::unsent)?;
         // A gateway itself decides how a transaction without mutations ends. For a direct caller, a log must.
         if written.is_none() && open.is_checked() && home.fence().is_none() {
-            let now = home.stamp().await.map_err(Failure::unsent)?;
+            let now = home.stamp().await.map_err(Failure::unsent)?.version();
             return Ok(Outcome::Committed(Committed::new(now, Fingerprint::of(&[]))));
         }
         (group, observed) = (written.or(open.group), to_check.unwrap_or_default());
@@ -125,7 +125,7 @@ async fn in_one_group<H: Home>(
         return Ok(Outcome::Cancelled);
     }
     let Some(group) = group.or_else(|| home.fence()) else { return Ok(Outcome::Cancelled) };
-    let now = home.stamp().await.map_err(Failure::unsent)?;
+    let now = home.stamp().await.map_err(Failure::unsent)?.version();
     let ((id, begun, _), read_bytes) = (home.name(), observed.size());
     let commit = Commit::new(id, begun, now, observed, mutations);
     let sends = commit.sends();

@@ -18,7 +18,7 @@ use std::pin::pin;
 
 use futures_util::future::{join_all, pending, select, try_join};
 use futures_util::stream::{FuturesUnordered, TryStreamExt};
-use quorate_entity::{Bustle, Commit, Committed, Finish, Format, Heed, Holder, Outcome};
+use quorate_entity::{Bustle, Commit, Committed, Finish, Format, Heed, Holder, Outcome, Stamp};
 use quorate_protocol::rules::SpanRule;
 use quorate_protocol::{GroupId, Txn, TxnId};
 
@@ -30,7 +30,7 @@ use crate::{Fate, Reads};
 /// The node that runs a commit.
 pub trait Committer: Logs + States<Error = Error<Self>> {
     /// A stamp of the present time that a majority has confirmed.
-    async fn stamp(&self) -> Result<u64, Error<Self>>;
+    async fn stamp(&self) -> Result<Stamp, Error<Self>>;
 
     /// Whether a version can be closed. Otherwise a later write to a group that has only been read may get a lower one.
     fn may_close(&self, version: u64) -> bool;
@@ -154,7 +154,8 @@ impl<C: Committer> Run<'_, C> {
         if !SpanRule::CheckAfterLocks.holds() {
             self.check_all(&mut std::mem::take(&mut unlocked), None).await?;
         }
-        let now = home.stamp().await?;
+        let stamp = home.stamp().await?;
+        let now = stamp.version();
         let locks = plan.parts.into_iter().map(|(group, (places, mutations))| {
             let others = (group == holder.primary).then(|| others.clone());
             let lock = Commit::lock(holder, others, now, reads.take_observed(group), mutations);
@@ -174,7 +175,10 @@ impl<C: Committer> Run<'_, C> {
             .0?;
 
         let least = locked.iter().map(|(_, results)| results.version).fold(now, u64::max);
-        let version = self.find_version(least, unlocked).await?;
+        let (version, is_closed) = self.find_version(least, unlocked).await?;
+        let later = self.stamp_again(stamp, locked.iter().map(|(_, results)| results)).await?;
+        // Where no time is closed, only a late stamp lets a read at a time that has passed find each participant's intent or result.
+        let version = if is_closed { version } else { version.max(later) };
         let parts = locked.iter().map(|(places, results)| (&places[..], results));
         let results =
             Committed::join(version, plan.fingerprint, parts).ok_or(Stop::Refused(Outcome::Cancelled))?;
@@ -204,7 +208,8 @@ impl<C: Committer> Run<'_, C> {
         let &Run { home, holder, .. } = self;
         self.probe.get_or_init(|| Commit::inquire(holder).into_txn());
         let (places, mutations) = plan.parts.remove(&holder.primary).expect("the primary is written");
-        let (now, observed) = (home.stamp().await?, reads.take_observed(holder.primary));
+        let (stamp, observed) = (home.stamp().await?, reads.take_observed(holder.primary));
+        let now = stamp.version();
         let locks = plan.parts.into_iter().map(|(group, (places, mutations))| {
             let lock = Commit::lock(holder, None, now, reads.take_observed(group), mutations);
             async move { Ok((group, places, self.lock(group, lock).await?)) }
@@ -214,7 +219,8 @@ impl<C: Committer> Run<'_, C> {
             self.check_all(&mut claims.to_vec(), None).await?;
         }
         others.sort_unstable_by_key(|&(group, ..)| group);
-        let version = others.iter().map(|(.., results)| results.version).fold(home.stamp().await?, u64::max);
+        let later = self.stamp_again(stamp, others.iter().map(|(.., results)| results)).await?;
+        let version = others.iter().map(|(.., results)| results.version).fold(later, u64::max);
         let finish = Finish { holder, version, fingerprint: plan.fingerprint, places, others };
         let txn = home.pack(holder.primary, Commit::finish(finish, now, observed, mutations)).await?;
         // One copy that is kept out says nothing of another.
@@ -223,6 +229,22 @@ impl<C: Committer> Run<'_, C> {
             referred @ Outcome::Referred(_) => Err(Stop::Refused(referred)),
             outcome => Ok(outcome),
         }
+    }
+
+    /// Returns the version of a second stamp. An intent dates its rows by the offset of its Lock, so a version from after a rise would put
+    /// their times hours ahead. A participant may have kept the Lock of another node, whose stamp was earlier than this run's `first`.
+    async fn stamp_again(
+        &self,
+        first: Stamp,
+        mut locked: impl Iterator<Item = &Committed>,
+    ) -> Result<u64, Stop<Error<C>>> {
+        let later = self.home.stamp().await?;
+        let has_risen = later.offset() != first.offset() || locked.any(|it| it.version < later.risen_at());
+        if has_risen && SpanRule::OneOffsetForAllSteps.holds() {
+            let why = "the clocks have been put right during its commit".into();
+            return Err(Stop::Refused(Outcome::Aborted { why }));
+        }
+        Ok(later.version())
     }
 
     /// Makes sure that whoever settles the transaction is led to this run's primary.
@@ -267,8 +289,8 @@ impl<C: Committer> Run<'_, C> {
         outcome
     }
 
-    /// Checks what has only been read, and returns the commit's version.
-    async fn find_version(&self, least: u64, mut claims: Vec<Claim>) -> Result<u64, Stop<Error<C>>> {
+    /// Checks what has only been read, and returns the commit's least version, and whether that has been closed there.
+    async fn find_version(&self, least: u64, mut claims: Vec<Claim>) -> Result<(u64, bool), Stop<Error<C>>> {
         let closing = |version| {
             (self.home.may_close(version) && SpanRule::CloseBeforeTheCheck.holds()).then_some(version)
         };
@@ -279,9 +301,7 @@ impl<C: Committer> Run<'_, C> {
             closed = Some(version);
             self.check_all(&mut claims, closed).await?;
         }
-        // Where no time is closed, only a late stamp lets a read at a time that has passed find each participant's intent or result.
-        let now = self.home.stamp().await?;
-        Ok(if closed == Some(version) && !claims.is_empty() { version } else { version.max(now) })
+        Ok((version, closed == Some(version) && !claims.is_empty()))
     }
 
     /// Returns the least version that comes after all that was read.

@@ -123,14 +123,14 @@ impl Worker {
     pub(super) async fn bar_the_absent(
         &self,
         held: &BTreeMap<Partition, Held>,
-        now: Option<u64>,
+        now: Option<quorate_entity::Stamp>,
     ) -> Declining<()> {
         let barring = self.on_partitions(held.clone(), move |_, driver, held| async move {
             let began = crate::boot_clock();
             let is_in_doubt =
                 |&shard: &Shard| driver.look(|host, _| host.may_miss_proposals(began, shard, GRACE));
             let shards = Vec::from_iter(held.shards.into_keys().filter(is_in_doubt));
-            let Some(now) = now else { return unless_any(shards) };
+            let Some(now) = now.map(|it| it.surely_passed()) else { return unless_any(shards) };
             let lately = now.saturating_sub(GRACE.as_micros() as u64);
             let mut to_close = BTreeMap::<_, Vec<_>>::new();
             for (shard, bound) in

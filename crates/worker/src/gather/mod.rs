@@ -22,6 +22,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use quorate_admission::{Class, Priority, Request};
+use quorate_entity::Stamp;
 use quorate_entity::global::{GlobalQuery, Part, Straddle};
 use quorate_entity::{Heed, Period};
 use quorate_protocol::version::Retired;
@@ -142,7 +143,7 @@ impl Worker {
         &self,
         request: &GatherRequest,
         logs: &impl Logs,
-        now: Option<u64>,
+        now: Option<Stamp>,
         deadline: Instant,
     ) -> Result<Gathering, AttemptError> {
         self.check_in_service()?;
@@ -162,7 +163,7 @@ impl Worker {
         &self,
         request: &GatherRequest,
         logs: &impl Logs,
-        now: Option<u64>,
+        now: Option<Stamp>,
         deadline: Instant,
     ) -> Result<Declining<Gathering>, AttemptError> {
         macro_rules! or_decline {

@@ -38,7 +38,9 @@ impl Router {
         spawn_local(async move {
             let round = Round::of(&router);
             let ask = async || {
-                round.send(receiver, Commit::remove(Vec::new(), round.stamp().await?).into_txn()).await
+                round
+                    .send(receiver, Commit::remove(Vec::new(), round.stamp().await?.version()).into_txn())
+                    .await
             };
             while began.elapsed() < FORGET_AFTER && ask().await.is_err() {
                 sleep(ASK_EVERY).await;

@@ -2,18 +2,24 @@
 //!
 //! No clock can tell it, since an acknowledged write may have a version that is ahead of any. So the groups are scanned once for their versions.
 
+use std::time::{Duration, Instant};
+
 use anyhow::Result;
-use quorate_entity::scan::ScanGroupsRequest;
+use quorate_entity::scan::{ScanGroupsRequest, ScanGroupsResponse};
 use quorate_entity::{Read, Scope, pb};
 use quorate_protocol::GroupId;
 
 use crate::client::Client;
 use crate::output::remark;
 
+/// A node names no time that is over two minutes ahead of its clock.
+const LONGEST_WAIT: Duration = Duration::from_secs(130);
+
 /// A time that covers every write to the groups of these scans that has been acknowledged. It is 0 if the cluster can name none.
 /// The groups that cannot be read are added to `uncovered`.
 pub fn covering(client: &Client, scans: Vec<ScanGroupsRequest>, uncovered: &mut Vec<u128>) -> Result<u64> {
     let (mut time, mut stopped) = (Some(0), Vec::new());
+    let first = scans.first().cloned();
     for scan in scans {
         stopped.extend(super::pages::each(
             client,
@@ -33,7 +39,27 @@ pub fn covering(client: &Client, scans: Vec<ScanGroupsRequest>, uncovered: &mut 
         }
     }
     uncovered.extend(stopped);
+    if let Some((scan, read_time)) = first.zip(time) {
+        await_time(client, &only(GroupId::default(), ScanGroupsRequest { read_time, ..scan }));
+    }
     Ok(time.unwrap_or(0))
+}
+
+/// Waits until the node's clock has reached the time of this scan. Any other failure is left to the export's own calls.
+fn await_time(client: &Client, scan: &ScanGroupsRequest) {
+    let is_early = || {
+        let answer = client.datastore::<ScanGroupsResponse>(&scan.project_id, "scanGroups", scan);
+        answer.is_err_and(|why| format!("{why:#}").contains("by this node's clock"))
+    };
+    if is_early() {
+        remark!(
+            "Some write has a time that the clocks have yet to reach, so the export waits for up to two minutes."
+        );
+        let began = Instant::now();
+        while began.elapsed() < LONGEST_WAIT && is_early() {
+            std::thread::sleep(Duration::from_millis(500));
+        }
+    }
 }
 
 /// The scans of the groups of these keys. Without any, that is the export's own.

@@ -1,5 +1,6 @@
 //! What clocks that are wrong do to the times of reads.
 
+use std::io::{BufRead, BufReader};
 use std::time::{Duration, SystemTime};
 
 use quorate_lab::Region::{UsCentral, UsEast, UsWest};
@@ -198,4 +199,18 @@ async fn after_a_long_stop_a_query_repeats_at_the_time_that_its_reply_names() {
         then.is_some() && client.query(then, all_of("A")).await.is_ok_and(|it| it.entity_results.len() == 1)
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_waits_for_its_time_after_the_clocks_were_set_back() {
+    let (rig, clock) = ahead_by("+100").await;
+    insist(async || rig.client(UsEast).commit(None, vec![set("A", 1, 1)]).await).await;
+    restart(&rig, &clock, "+0").await;
+    let mut export = rig.spawn("export --project test");
+    let mut said = BufReader::new(export.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(said.any(|line| line.contains("the export waits")));
+    clock.set("+100");
+    let output = export.wait_with_output().unwrap();
+    assert!(output.status.success(), "{:?}", Vec::from_iter(said));
+    assert_eq!(output.stdout.lines().count(), 1);
 }

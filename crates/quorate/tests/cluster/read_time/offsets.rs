@@ -204,3 +204,31 @@ async fn an_export_keeps_its_state_when_its_time_comes_again() {
     let counts = [1, 2].map(|state| text.matches(&format!(r#""integerValue":"{state}""#)).count());
     assert!(counts == [12, 0] || said.contains("can no longer be read"), "{counts:?}: {said}");
 }
+
+/// The floors have stayed at the true time, and nothing but the rise moves them.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_time_from_before_a_rise_is_refused_and_replies_name_later_ones() {
+    let (rig, clock) = ahead_by("+1d").await;
+    let east = rig.client(UsEast);
+    insist(async || east.commit(None, vec![set("Ahead", 1, 100)]).await).await;
+    let moment = SystemTime::now();
+    clock.set("+0");
+    follow_clocks(&east).await;
+
+    let refuses = |said: &str| said.contains("put right") && said.contains("Use a later time");
+    eventually("a lookup is refused", async || {
+        match sum(&east, ConsistencyType::ReadTime(moment.into()), "Ahead", [1]).await {
+            Ok(found) => panic!("it has found {found}"),
+            Err(refusal) => refuses(refusal.message()),
+        }
+    })
+    .await;
+    let export =
+        rig.try_command(&format!("export --project test --time {}", humantime::format_rfc3339(moment)));
+    assert!(!export.status.success() && refuses(&String::from_utf8_lossy(&export.stderr)), "{export:?}");
+    eventually("a quiet group's reply names a time after the correction", async || {
+        let reply = east.batch(1, Default::default()).await;
+        reply.is_ok_and(|it| it.read_time.is_some_and(|it| SystemTime::try_from(it).unwrap() > moment))
+    })
+    .await;
+}
