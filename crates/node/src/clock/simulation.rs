@@ -150,7 +150,7 @@ async fn run(seed: u64, mistake: Option<Mistake>) -> Result<(), String> {
         CLOCKS.set(Some((1000 * SECOND + tick * TICK, if wrong.contains(&tick) { error } else { 0 })));
         let truth = BOOTED + now().0;
         // Faults begin at the correction, or just after a node has had the notice.
-        if tick == wrong.end || world.notice == Some(tick - 2) {
+        if tick == wrong.end || world.notice.is_some_and(|given| given + 2 == tick) {
             let (victim, until) = (dice.random_range(0..5), tick + dice.random_range(0..300));
             *(if dice.random() { &mut world.paused[victim] } else { &mut world.cut[victim] }) = until;
         }
