@@ -110,6 +110,8 @@ impl Node {
             store.clone(),
             directory.clone(),
         )?;
+        let own = Arc::downgrade(&clock);
+        workers.go_by(move || own.upgrade().map_or(0, |it| it.wall.read()));
         let routers = workers.each().derive({
             let parts = (config.clone(), directory.clone(), reachability.clone(), transport.clone());
             let (floors, clock) = (Arc::new(quorate_route::Floors::new(id)), clock.clone());

@@ -76,6 +76,8 @@ pub struct Shared {
     /// For each shard, whether it has been read since [`crate::Worker::keep_closed`] last looked.
     pub(crate) was_read: Vec<AtomicBool>,
     pub(crate) lowest_floor: AtomicU64,
+    /// See [`crate::Workers::go_by`].
+    pub(crate) clock: std::sync::OnceLock<Box<dyn Fn() -> u64 + Send + Sync>>,
     pub(crate) feeds: crate::watch::Feeds,
     /// The node's replicas take no new work, because it is about to stop.
     pub is_stopping: AtomicBool,

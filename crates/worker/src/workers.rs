@@ -61,6 +61,7 @@ impl Workers {
             failure: Failure::default(),
             gatherer: crate::gather::Gatherer::new(options.admission.memory),
             lowest_floor: 0.into(),
+            clock: Default::default(),
             feeds: Default::default(),
             is_stopping: false.into(),
             cpu_percent: 0.into(),
@@ -94,6 +95,11 @@ impl Workers {
         })?;
         tokio::spawn(tend_shared_classes(workers.shared.clone()));
         Ok(workers)
+    }
+
+    /// Gives the workers the clock that shows the present as a version. It is the cluster's, since the machine's own may have been outvoted.
+    pub fn go_by(&self, clock: impl Fn() -> u64 + Send + Sync + 'static) {
+        assert!(self.shared.clock.set(Box::new(clock)).is_ok(), "a node has one clock");
     }
 
     /// The means of running code on each worker, and of giving each more state of its own.

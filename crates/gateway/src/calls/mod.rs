@@ -144,7 +144,10 @@ impl Calls {
             end,
         };
         if let Some((read_only, read_time)) = begins {
-            let terms = Terms { read_time, ..self.draw_terms(nodes, read_only, end).await? };
+            let mut terms = Terms { read_time, ..self.draw_terms(nodes, read_only, end).await? };
+            if read_time.is_some() {
+                terms.begun = nodes.present_running_time(end).await?;
+            }
             if !previous.is_empty()
                 && let Some(previous) =
                     relay::Previous::of(&previous, database, terms.begun, call.caller.library)?

@@ -44,6 +44,12 @@ pub trait Nodes {
     /// The cluster's running time, as a node has given it within the last five seconds.
     async fn running_time(&self, deadline: Instant) -> Result<u64, Status>;
 
+    /// The same for a transaction with a `read_time`, which must not seem to have begun before a rise of the offset that it follows.
+    /// It may be ahead by up to a second, which is less than the time for which such reads wait before a rise.
+    async fn present_running_time(&self, deadline: Instant) -> Result<u64, Status> {
+        self.running_time(deadline).await
+    }
+
     /// The clock by which a call's steps are timed. Tests pause it.
     fn now(&self) -> Instant {
         Instant::now()

@@ -39,6 +39,8 @@ const PARTS_OF_ITS_TIME: u32 = 6;
 const LINK_IS_FULL: &str = "the gateway is given more than its connection to a node carries: spread the clients over more machines, or add nodes";
 /// A transaction begins at a running time that is no older than this.
 const MAX_TIME_AGE: Duration = Duration::from_secs(5);
+/// One that is no older than this can be carried forward to the present.
+const FRESH_TIME_AGE: Duration = Duration::from_secs(1);
 
 /// A copy's node, its reply, and to which process it was sent, and when.
 type Running = (Rc<Peer>, Asked, u64, Instant);
@@ -341,6 +343,19 @@ impl Nodes for Rc<Cluster> {
             }
         };
         Ok(time)
+    }
+
+    async fn present_running_time(&self, deadline: std::time::Instant) -> Result<u64, Status> {
+        let present = || {
+            let (time, asked) = self.known.running_time.get()?;
+            let age = uptime().since(asked);
+            (age <= FRESH_TIME_AGE).then(|| time + age.as_micros() as u64)
+        };
+        let patience = FRESH_TIME_AGE.min(deadline.saturating_duration_since(std::time::Instant::now()));
+        match Box::pin(self.wait_for(patience, present)).await {
+            Ok(time) => Ok(time),
+            Err(_) => self.running_time(deadline).await,
+        }
     }
 }
 

@@ -220,7 +220,7 @@ impl Node {
         let queue: Duration = self.access.0.iter().map(|way| way.queue()).sum();
         Pong {
             clock: uptime(),
-            running_time: Some(1),
+            running_time: Some(uptime().0),
             active_workers,
             is_overloaded,
             lag: lag.max(queue * u32::from(self.is_saturated.get())),

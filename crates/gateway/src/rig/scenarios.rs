@@ -292,3 +292,17 @@ fn a_busy_gateway_still_notices_any_worker_that_stops() {
         });
     }
 }
+
+#[test]
+fn a_transaction_with_a_read_time_does_not_seem_to_have_begun_before_a_pause() {
+    use crate::calls::Nodes;
+    Rig::run(1, Shape::SMALL, async |rig| {
+        for pause in [0, 200, 700, 2000, 4000] {
+            quorate_virtual_time::hold_up(Duration::from_millis(pause));
+            let (called, deadline) =
+                (quorate_transport::uptime().0, std::time::Instant::now() + Duration::from_secs(5));
+            let begun = rig.gateways[0].cluster.present_running_time(deadline).await.unwrap();
+            assert!((called..quorate_transport::uptime().0 + 1_000_000).contains(&begun), "after {pause} ms");
+        }
+    })
+}

@@ -267,7 +267,12 @@ async fn a_version_that_no_majority_confirms_is_not_reported_until_an_operator_c
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_version_that_a_salvage_has_lost_is_out_of_range() {
-    let rig = Rig::with_few_shards().await;
+    let clock = crate::leases::FakeClock::new();
+    let rig = Rig::start_with(|options| {
+        options.shards = Some(crate::operator::SHARDS);
+        clock.give_to("eu-east-1", options);
+    })
+    .await;
     let (writer, europe) = (rig.client(UsEast), [EuWest, EuEast]);
     let kept = write(&writer, 1).await.unwrap();
     rig.mark_tallies(1).await;
@@ -280,7 +285,11 @@ async fn a_version_that_a_salvage_has_lost_is_out_of_range() {
     rig.salvage().await;
     let endpoint = &rig.node(EuEast).endpoint;
     assert_refused(Watch::open(endpoint, &[lost]).await, Code::OutOfRange, &format!("has version {kept}"));
-    crate::followers::assert_is_given_up(&rig.client(EuEast), lost).await;
+    // A clock that is outvoted makes no later version seem to lie in the future.
+    for error in ["+0", "-1h"] {
+        clock.set(error);
+        crate::followers::assert_is_given_up(&rig.client(EuEast), lost).await;
+    }
 }
 
 /// Bug 3083. A gateway keeps the keys, so that it can move a watch to another node.

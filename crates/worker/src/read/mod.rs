@@ -109,7 +109,7 @@ impl Worker {
         let shard = group.shard(self.options().protocol.shards);
         let salvage =
             self.driver(self.options().partition_of(group)).look(|host, _| host.replica(shard)?.salvage);
-        let now = self.shared.directory.offsets().stamp(quorate_transport::micros_since_1970());
+        let now = self.shared.clock.get().map_or(0, |clock| clock());
         self.shared
             .directory
             .map()
