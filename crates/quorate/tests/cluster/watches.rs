@@ -269,7 +269,7 @@ async fn a_version_that_no_majority_confirms_is_not_reported_until_an_operator_c
 async fn a_version_that_a_salvage_has_lost_is_out_of_range() {
     let clock = crate::leases::FakeClock::new();
     let rig = Rig::start_with(|options| {
-        options.shards = Some(crate::operator::SHARDS);
+        options.shards = Some(crate::operator::SHARDS.into());
         clock.give_to("eu-east-1", options);
     })
     .await;
