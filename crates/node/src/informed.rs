@@ -28,12 +28,21 @@ pub struct Informed {
     is_in_doubt: AtomicBool,
     /// The moment since which it has done so with a majority, which commits read without the lock.
     since: AtomicU64,
+    /// When that last became recent.
+    unbroken_from: AtomicU64,
 }
 
 impl Informed {
     pub fn new(quorum: Quorum) -> Informed {
-        let (doubted_at, is_in_doubt, since) = Default::default();
-        Informed { quorum, compared: Mutex::new(quorum.each(|_| 0)), doubted_at, is_in_doubt, since }
+        let (doubted_at, is_in_doubt, since, unbroken_from) = Default::default();
+        Informed {
+            quorum,
+            compared: Mutex::new(quorum.each(|_| 0)),
+            doubted_at,
+            is_in_doubt,
+            since,
+            unbroken_from,
+        }
     }
 
     /// Forgets all that has been compared so far.
@@ -61,6 +70,9 @@ impl Informed {
             moments.push(now.0);
             moments.sort_unstable();
             let since = moments[moments.len() - self.quorum.majority()];
+            if !self.is_recent(now) {
+                self.unbroken_from.store(now.0, SeqCst);
+            }
             self.since.store(since, SeqCst);
             self.is_in_doubt.fetch_and(since == 0, SeqCst);
         }
@@ -75,7 +87,12 @@ impl Informed {
         }
     }
 
-    /// Whether that is recent enough to stamp a commit.
+    /// Whether it has compared maps with a majority for this long without a break. Only then have they had all that it had before.
+    pub fn has_been_for(&self, span: Duration, now: Instant) -> bool {
+        self.is_recent(now) && now.0.abs_diff(self.unbroken_from.load(SeqCst)) >= span.as_micros() as u64
+    }
+
+    /// Whether its majority's map is recent enough to stamp a commit.
     pub fn is_recent(&self, now: Instant) -> bool {
         self.age(now) < VALID_FOR
     }
@@ -113,6 +130,16 @@ mod tests {
             informed.note(RegionId::new(region), second(asked), second(3));
             assert_eq!([informed.is_in_doubt(), !informed.is_recent(second(3))], [is_in_doubt; 2]);
         }
+    }
+
+    #[test]
+    fn a_time_in_which_it_was_cut_off_does_not_count_towards_the_lapse_of_a_notice() {
+        let heard_at = |seconds: &[u64]| {
+            after(&Vec::from_iter(seconds.iter().flat_map(|&it| [(1, it, it), (2, it, it)])))
+        };
+        let has_lapsed = |informed: Informed| informed.has_been_for(Duration::from_secs(11), second(12));
+        assert!(has_lapsed(heard_at(&[0, 4, 8, 12])));
+        assert!(!has_lapsed(heard_at(&[0, 12])) && !has_lapsed(heard_at(&[0, 4])));
     }
 
     #[test]

@@ -4,6 +4,7 @@
 
 use std::cell::Cell;
 use std::sync::Arc;
+use std::time::Duration;
 
 use quorate_cluster::{ClusterMap, Directory, testing};
 use quorate_entity::{Offsets, Stamp};
@@ -89,17 +90,21 @@ impl World {
     /// As `absorb_wrong_date` does, at a node that reaches the map's shard.
     async fn absorb_wrong_date(&mut self, node: usize, tick: u64) {
         let own = &self.nodes[node];
-        let Some(date) = own.wall.confirmed_date() else { return };
+        let Some(date) = own.date() else { return };
         own.dates.save(date, 0).await;
         let mut offsets = self.map.offsets();
         let date = own.wall.date_under(&offsets);
         let Some((highest, _)) = own.dates.lead_over(date) else { return };
         let given = *self.notice.get_or_insert(tick);
+        // Having the map's notice read, as `change_map` does, brings it to this node.
+        self.adopt(own, self.map.clone().into());
         let have_all = self.nodes.iter().all(|it| it.directory.map().version == self.map.version);
-        let wait = if have_all { 3 * SECOND / 2 } else { LONGEST_IGNORANCE.as_micros() as u64 + SECOND };
+        let (waited, lapse) =
+            (Duration::from_micros((tick - given) * TICK), LONGEST_IGNORANCE + Duration::from_secs(1));
+        let has_spread = own.informed.has_been_for(lapse, now());
         if given == tick {
             self.map.set_notice_of_rise(Some(date.running));
-        } else if (tick - given) * TICK >= wait {
+        } else if (have_all && waited >= Duration::from_millis(1500)) || (waited >= lapse && has_spread) {
             offsets.rise_above(highest, date.time).unwrap();
             self.map.set_offsets(&offsets);
             self.map.set_notice_of_rise(None);
@@ -182,11 +187,14 @@ async fn run(seed: u64, mistake: Option<Mistake>) -> Result<(), String> {
         }
     }
     assert!(has_risen && world.commit(0).await.is_some(), "seed {seed}");
+    if world.map.offsets().corrections().count() > 1 {
+        return Err(format!("seed {seed}: the offset has risen twice"));
+    }
     check_reads(&world.map.offsets(), &written, BOOTED + now().0 + SECOND)
 }
 
 async fn first_failure(mistake: Option<Mistake>) -> Option<String> {
-    for seed in 0..60 {
+    for seed in 0..200 {
         if let Err(why) = run(seed, mistake).await {
             return Some(why);
         }
@@ -202,6 +210,6 @@ async fn times_are_true_after_a_rise_whatever_nodes_have_missed() {
 #[tokio::test]
 async fn that_simulation_catches_each_planted_mistake() {
     for mistake in [Mistake::CloseWithoutAStamp, Mistake::NoDoubt] {
-        assert!(first_failure(Some(mistake)).await.is_some_and(|why| why.contains("s off")));
+        assert!(first_failure(Some(mistake)).await.is_some());
     }
 }

@@ -8,7 +8,7 @@ use quorate_protocol::Quorum;
 use quorate_protocol::version::Feature;
 
 use super::{WallClock, now};
-use crate::dates::Dates;
+use crate::dates::{Date, Dates};
 use crate::informed::Informed;
 
 /// All that a stamp is made of.
@@ -34,6 +34,11 @@ impl Stamper {
         }
     }
 
+    /// The date that a stamp would be made of. Storing a doubtful one would bring a needless rise.
+    pub fn date(&self) -> Option<Date> {
+        self.wall.confirmed_date().filter(|_| !self.informed.is_in_doubt())
+    }
+
     pub(super) fn has_dates(&self) -> bool {
         self.directory.map().allows(Feature::VersionOffsets)
     }
@@ -51,7 +56,7 @@ impl Stamper {
                     stamp => return stamp.or_else(|| under(Horizon::NONE)),
                 }
             }
-            Box::pin(self.dates.save(self.wall.confirmed_date()?, 0)).await;
+            Box::pin(self.dates.save(self.date()?, 0)).await;
         }
     }
 

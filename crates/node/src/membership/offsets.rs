@@ -11,6 +11,7 @@ use futures_util::future::join_all;
 use quorate_cluster::ClusterMap;
 use quorate_protocol::Quorum;
 use quorate_protocol::version::Feature;
+use quorate_worker::boot_clock;
 
 use super::Membership;
 use super::gossip::News;
@@ -24,6 +25,7 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 const SETTLE_FOR: Duration = Duration::from_millis(1500);
 /// The nodes that can be reached have a notice by then, and from then on pass it to whoever compares maps with them.
 const SPREAD_WITHIN: Duration = Duration::from_secs(1);
+const LAPSES_AFTER: Duration = LONGEST_IGNORANCE.saturating_add(SPREAD_WITHIN);
 /// Dates are stored so many microseconds before a commit would have to wait for that.
 const SAVE_AHEAD: u64 = 20_000_000;
 
@@ -37,7 +39,7 @@ impl Membership {
 
     async fn absorb_wrong_date(&self) -> Result<(), Error> {
         let (clock, is_alone) = (&self.node.clock, self.node.config.cluster.quorum() == Quorum::ONE);
-        let Some(date) = clock.wall.confirmed_date() else { return Ok(()) };
+        let Some(date) = clock.date() else { return Ok(()) };
         if !self.map().allows(Feature::VersionOffsets) {
             return Ok(());
         }
@@ -100,13 +102,16 @@ impl Membership {
         if in_force().is_none() {
             self.change_map(Instant::now() + TIMEOUT, give).await?;
         }
-        let (map, lapsed) = (self.map(), Instant::now() + LONGEST_IGNORANCE + SPREAD_WITHIN);
+        let (map, lapsed) = (self.map(), Instant::now() + LAPSES_AFTER);
         let Some(notice) = in_force() else { return Ok(None) };
         // The others only stand by, or a thousand nodes would each call all the rest.
         if notice == own && self.tell_everyone(&map, lapsed).await {
             return Ok(Some(notice));
         }
-        while in_force() == Some(notice) && Instant::now() < lapsed {
+        // A node that was cut off meanwhile may be the only one that has the notice.
+        let has_lapsed =
+            || Instant::now() >= lapsed && clock.informed.has_been_for(LAPSES_AFTER, boot_clock());
+        while in_force() == Some(notice) && !has_lapsed() {
             tokio::time::sleep(LOOK_EVERY).await;
         }
         Ok(in_force().filter(|&it| it == notice))
