@@ -69,5 +69,5 @@ for number in range(3):
     for step in globals()[f"of_{library}"](number):
         try:
             step()
-        except Exception as failure:
+        except Exception as failure:  # noqa: BLE001 (each library has errors of its own, and the program goes on after all)
             print(repr(failure), file=sys.stderr)

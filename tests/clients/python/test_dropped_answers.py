@@ -71,7 +71,7 @@ class Proxy:
         return self.calls[method] == 1
 
     def carry(self, near):
-        decoder, sent, answered, is_http2, drops = hpack.Decoder(), bytearray(), bytearray(), None, False
+        decoder, sent, answered, is_http2, drops = hpack.Decoder(), bytearray(), bytearray(), None, 0
         with contextlib.suppress(OSError), near, socket.create_connection(self.target) as far:
             for side in near, far:
                 side.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -82,7 +82,7 @@ class Proxy:
                     sent += data.removeprefix(PREFACE) if is_http2 else b""
                     heads = [it[14 if it[4] & PRIORITY else 9 :] for it in take_frames(sent) if it[3] == HEADERS]
                     paths = [dict(decoder.decode(it))[":path"] for it in heads] + re.findall(r"^POST (\S+)", data.decode("latin-1"))
-                    drops = any([self.is_first(path) for path in paths]) or drops
+                    drops += sum(map(self.is_first, paths))
                     continue
                 answered += data if is_http2 else b""
                 for piece in take_frames(answered) if is_http2 else [data]:
