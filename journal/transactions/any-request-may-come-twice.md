@@ -26,7 +26,7 @@ A gateway suspects every commit of the minute before a crash. That would have hu
 
 ## What the test measured
 
-`tests/clients/python/test_dropped_answers.py` resets the connection in place of the first answer of each method.
+`tests/clients/python/test_dropped_answers.py` ends the connection in place of the first answer of each method.
 
 | Repeats a plain commit | Does not |
 |---|---|

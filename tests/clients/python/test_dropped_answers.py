@@ -50,7 +50,7 @@ def take_frames(buffer):
 
 
 class Proxy:
-    """It serves a program that makes one call at a time. In place of an answer that it drops, it resets the connection on both sides."""
+    """It serves a program that makes one call at a time. In place of an answer that it drops, it closes the program's connection, and resets its own."""
 
     def __init__(self, target):
         self.socket, self.target = socket.create_server(("127.0.0.1", 0)), target
@@ -87,7 +87,7 @@ class Proxy:
                 answered += data if is_http2 else b""
                 for piece in take_frames(answered) if is_http2 else [data]:
                     if drops and (not is_http2 or piece[3] == HEADERS):
-                        return [side.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)) for side in (near, far)]
+                        return far.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
                     near.sendall(piece)
 
 
