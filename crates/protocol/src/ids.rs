@@ -176,6 +176,11 @@ impl Instant {
     pub fn since(self, earlier: Instant) -> Duration {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
     }
+
+    /// The last multiple of `step` up to this time.
+    pub(crate) fn rounded_down(self, step: Duration) -> Instant {
+        Instant(self.0 - self.0 % step.as_micros() as u64)
+    }
 }
 
 impl Sub<Duration> for Instant {

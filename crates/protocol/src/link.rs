@@ -11,7 +11,7 @@ use crate::pressure::{PATIENCE_WHILE_FULL, Pressure};
 use crate::rules::Rule;
 use crate::{
     ClockName, Health, Instant, LeasePolicy, LostTime, MAX_REGIONS, Message, NodeId, Notice, PeerClock,
-    PerRegion, Ping, Pong, Quorum, RegionId, RegionSet, Seq, Yardstick,
+    PerRegion, Ping, Pong, Quorum, RegionId, RegionSet, Seq, Settings, Yardstick,
 };
 
 /// Pings that barriers ask for are at least this far apart, so that many reads share one.
@@ -40,7 +40,12 @@ pub(crate) struct Link {
     /// The floor that the peer has pushed in this session, for all its shards.
     pub floor: u64,
     last_ping: Instant,
+    /// When the clock or a barrier wants the next one.
     next_ping: Instant,
+    /// No ping leaves before this, because earlier ones are late.
+    held_until: Instant,
+    /// If a ping is unanswered: the oldest such one was sent at this time, or is the next after it.
+    awaited_since: Option<Instant>,
     /// The newest pong of this session, and when it came.
     pong: Option<(Pong, Instant)>,
     /// What the pongs of this session have told of the peer's clock.
@@ -57,6 +62,27 @@ pub(crate) struct Link {
 }
 
 impl Link {
+    fn ping_due(&self) -> Instant {
+        self.next_ping.max(self.held_until)
+    }
+
+    /// Whether a message that only the clock asks for must be left out, as this interval's ping is.
+    pub fn is_held_back(&self, now: Instant) -> bool {
+        self.next_ping <= now && now < self.held_until
+    }
+
+    /// Counts a ping, and holds the next back by half of how late the pongs are. A queue thus makes the pings fewer, whoever asks
+    /// for them. Otherwise they could keep up the queue that ends the leases, and the barriers would add to it.
+    /// See journal/bugs/bug-9301-pings-keep-a-network-full.md.
+    fn note_ping(&mut self, now: Instant, settings: &Settings) {
+        let usual = self.pressure.path() + settings.ping_every * settings.idle_ping_factor;
+        let overdue = now.since(*self.awaited_since.get_or_insert(now)).saturating_sub(usual);
+        let spacing = (overdue.max(self.pressure.delay()) / 2).min(SILENCE / 4);
+        let on_the_beat = (now + spacing).rounded_down(settings.ping_every);
+        (self.last_ping, self.held_until) =
+            (now, if on_the_beat > now { on_the_beat } else { now + spacing });
+    }
+
     /// Whether the peer has answered that round of pings, or a later one.
     pub fn has_answered(&self, round: u64) -> bool {
         self.pong.as_ref().is_some_and(|(pong, _)| pong.ping.round >= round || Rule::FreshPing.is_off())
@@ -190,7 +216,7 @@ impl Links {
     pub fn up(&mut self, now: Instant, peer: NodeId) {
         let link = self.all.get_or_insert_with(peer, Link::default);
         (link.since, link.named_proposals) = (Some(now), 0);
-        (link.next_ping, self.next_ping) = (now, now);
+        (link.next_ping, link.held_until, link.awaited_since, self.next_ping) = (now, now, None, now);
         self.unsettled_until = now + SETTLES_IN;
     }
 
@@ -223,7 +249,7 @@ impl Links {
 
     pub fn ping_now(&mut self) {
         self.next_ping = Instant::default();
-        self.all.values_mut().for_each(|link| link.next_ping = Instant::default());
+        self.all.values_mut().for_each(|link| (link.next_ping, link.held_until) = Default::default());
     }
 
     pub fn round_trip(&self, now: Instant, region: RegionId) -> Option<Duration> {
@@ -255,10 +281,8 @@ impl Links {
     pub fn hurry(&mut self, peers: impl Iterator<Item = NodeId>) -> u64 {
         for peer in peers {
             if let Some(link) = self.all.get_mut(peer) {
-                // Behind a queue, more pings would gain a read little, and lengthen the queue.
-                let spacing = PING_SPACING.max(link.pressure.delay() / 4);
-                link.next_ping = link.next_ping.min(link.last_ping + spacing);
-                self.next_ping = self.next_ping.min(link.next_ping);
+                link.next_ping = link.next_ping.min(link.last_ping + PING_SPACING);
+                self.next_ping = self.next_ping.min(link.ping_due());
             }
         }
         self.next_round
@@ -280,7 +304,7 @@ impl Links {
         (self.standstills, self.last_standstill) = (self.standstills.wrapping_add(1), now);
         if !Rule::StandstillEndsLeases.is_off() {
             for link in self.all.values_mut() {
-                link.pong = None;
+                (link.pong, link.awaited_since) = (None, None);
                 link.lease.drop_held();
             }
             (self.first_round, self.are_healthy) = (self.next_round, false);
@@ -296,14 +320,23 @@ impl Links {
         let Some(link) = self.all.get_mut(peer).filter(|_| counts) else { return };
         self.yardsticks.get_or_insert_with(peer, Yardstick::default).mark(pong.sent, pong.ping.sent);
         self.last_pong = now;
-        // The estimate falls at once and rises slowly, so that it follows the path and not the queues on it.
+        // The estimate falls at once and rises slowly, so that it follows the path and not the queues on it. A pong counts
+        // for more if the pings are further apart.
         let sample = now.since(pong.ping.sent);
-        link.round_trip = link.round_trip().map_or(sample, |old| sample.min((old * 15 + sample) / 16));
+        let gap = pong.ping.sent.since(link.heard_until().unwrap_or(now));
+        let weight = gap.div_duration_f64(SILENCE).clamp(1.0 / 16.0, 1.0 / 4.0);
+        let rise = |old: Duration| old + sample.saturating_sub(old).mul_f64(weight);
+        link.round_trip = link.round_trip().map_or(sample, |old| sample.min(rise(old)));
         let Health { are_links_full, is_saturated, is_behind, .. } = pong.health;
         let is_pressed =
             are_links_full || is_saturated || is_behind || self.state.is_full() || self.is_saturated;
         link.pressure.observe(pong.ping.sent, sample, is_level && !is_pressed);
         link.ceilings.on_pong(pong.ping.round);
+        link.awaited_since = Some(pong.ping.sent).filter(|&sent| sent < link.last_ping);
+        if link.awaited_since.is_none() {
+            link.held_until = link.held_until.min(now);
+            self.next_ping = self.next_ping.min(link.ping_due());
+        }
         if !self.resigned {
             link.lease.hold(pong.ping.sent, Duration::from_millis(pong.grant_ms.into()));
         }
@@ -397,7 +430,7 @@ impl Env {
         let is_idle = links.activity == Activity::Idle;
         links.next_ping = Instant(u64::MAX);
         for (peer, link) in links.all.iter_mut().filter(|(_, link)| link.since.is_some()) {
-            if link.next_ping <= *now {
+            if link.ping_due() <= *now {
                 let ping = Ping {
                     round: links.next_round,
                     sent: *now,
@@ -405,15 +438,15 @@ impl Env {
                     resigned: links.resigned,
                 };
                 links.next_round += 1;
-                link.last_ping = *now;
+                link.note_ping(*now, settings);
                 let longer = settings.ping_every * settings.idle_ping_factor;
                 let can_wait = is_idle && link.round_trip().is_some_and(|trip| trip + longer <= limit);
                 let every = if can_wait { longer } else { settings.ping_every };
                 // All pings are due at multiples of the interval, so that a node wakes once for all its links.
-                link.next_ping = Instant(now.0 - now.0 % every.as_micros() as u64) + every;
+                link.next_ping = now.rounded_down(every) + every;
                 self.out.messages.push((peer, crate::Lane::Stream, Message::Ping(ping)));
             }
-            links.next_ping = links.next_ping.min(link.next_ping);
+            links.next_ping = links.next_ping.min(link.ping_due());
         }
     }
 

@@ -66,6 +66,11 @@ impl Pressure {
             && now.since(asked) < LONGEST_ANSWER
     }
 
+    /// The link's round trip without its queues, which is 0 until it has been measured.
+    pub fn path(&self) -> Duration {
+        self.shortest.get().unwrap_or_default()
+    }
+
     /// How far the round trip stands above the link's shortest.
     pub fn delay(&self) -> Duration {
         self.above_shortest(self.recent.into_iter().fold(Duration::MAX, Duration::min))

@@ -22,7 +22,7 @@ const GROUPS: usize = 100_000;
 
 /// The floors of a node, which all its workers share.
 pub struct Floors {
-    me: NodeId,
+    pub(crate) me: NodeId,
     state: Mutex<State>,
 }
 

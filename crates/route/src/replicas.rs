@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use quorate_admission::Rejected;
 use quorate_cluster::Directory;
 use quorate_protocol::{GroupId, NodeId, RegionId, Shard, Tenant};
 
@@ -60,7 +61,7 @@ pub trait Vantage {
     }
 
     /// Takes room for a request that has had no answer for long, if there is any.
-    fn admit_stalled(&self, tenant: Tenant) -> impl Future<Output = Option<Self::Permit>>;
+    fn admit_stalled(&self, tenant: Tenant) -> impl Future<Output = Result<Self::Permit, Rejected>>;
 }
 
 /// Single attempts, each at one node. With `is_overflow`, the node serves the request only if it has room to spare.

@@ -128,8 +128,10 @@ impl<R: Vantage> Router<R> {
         while Instant::now() < give_up {
             // Requests that cannot succeed must leave room for those that can, such as snapshot reads.
             if stalled.is_none() && began.elapsed() >= HEDGE_AFTER {
-                let permit = self.replicas.admit_stalled(tenant).await;
-                stalled = Some(permit.ok_or_else(|| self.unavailable(&search))?);
+                stalled = Some(self.replicas.admit_stalled(tenant).await.map_err(|rejected| {
+                    search.refusal = Some((self.floors.me, rejected));
+                    self.unavailable(&search)
+                })?);
             }
             let mut wait = hedge_after;
             match untried.pop() {

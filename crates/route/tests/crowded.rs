@@ -8,7 +8,7 @@ use futures_util::FutureExt;
 use quorate_admission::{Class, Limit, Rejected};
 use quorate_cluster::Directory;
 use quorate_protocol::{GroupId, NodeId, RegionId, Shard, Tenant};
-use quorate_route::{AttemptError, Floors, Router, Vantage};
+use quorate_route::{AttemptError, Error, Floors, Router, Vantage};
 
 const CALLS: usize = 2000;
 
@@ -44,8 +44,8 @@ impl Vantage for Regions {
     fn region_name(&self, _: RegionId) -> &str {
         "a region"
     }
-    async fn admit_stalled(&self, _: Tenant) -> Option<()> {
-        Some(())
+    async fn admit_stalled(&self, _: Tenant) -> Result<(), Rejected> {
+        Err(Rejected::new(Class::Stalled, Limit::Requests))
     }
     fn is_overloaded(&self) -> bool {
         self.are_busy
@@ -88,4 +88,21 @@ async fn saturated_regions_are_given_only_a_few_of_the_calls_that_a_replica_cann
     assert_eq!(sent_abroad(false, AttemptError::Elsewhere).await, CALLS);
     let sent = sent_abroad(true, AttemptError::Elsewhere).await;
     assert!((1..CALLS / 2).contains(&sent), "{sent} have gone abroad");
+}
+
+#[tokio::test]
+async fn a_call_that_finds_no_room_among_the_stalled_is_told_that_limit_and_that_it_may_still_commit() {
+    let regions =
+        Regions { directory: Directory::new(quorate_cluster::testing::cluster(1, 1)), are_busy: true };
+    let floors = Arc::new(Floors::new(regions.first_choice(Shard(0))));
+    let (router, deadline) = (Router::new(regions, floors), Instant::now() + Duration::from_secs(60));
+    let attempt = |_, _, _| std::future::pending::<Result<(), _>>();
+    let told = router.route(Tenant(1), Shard(0), false, deadline, attempt).await;
+    assert!(
+        matches!(
+            told,
+            Err(Error::Overloaded { rejected: Rejected { class: Class::Stalled, .. }, sent: true, .. })
+        ),
+        "{told:?}"
+    );
 }

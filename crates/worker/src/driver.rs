@@ -256,7 +256,7 @@ impl Driver {
     }
 
     /// Whether a current read that has been answered from this `state` may leave now. These are the two
-    /// questions of any read, in one step. An answer that comes later is dropped.
+    /// questions of any read, in one step. Neither may leave anything waiting.
     pub(crate) fn ask_both_at_once(
         &self,
         (group, state): (GroupId, quorate_protocol::Confirmed),

@@ -4,6 +4,7 @@
 //! `upkeep` keeps a `link` to some of each one's workers, and pings them. That gives each `peer` a
 //! grade of `health`, and its `shares` of the groups. `search` takes a call to the best of its group's replicas,
 //! and to others if that one fails. It sends only what each link's `window` allows, and under load on `beats`.
+//! Most calls for a shard that is under `repair` in every region wait until it is whole.
 
 mod beats;
 mod dial;
@@ -12,6 +13,7 @@ mod hedging;
 mod identity;
 mod link;
 mod peer;
+mod repair;
 mod search;
 mod seeds;
 mod shares;
@@ -203,7 +205,9 @@ impl Cluster {
         let is_abroad = self.known.home.get() != Some(id.region);
         let place = || self.known.nearest_first.borrow().iter().position(|&it| it == id.region).unwrap_or(0);
         let (is_spared, order) = match group.and_then(|group| Some((group, self.shares_of(group)?))) {
-            Some((group, shares)) if is_abroad => (false, shares.draw(id.region, place(), group).to_bits()),
+            Some((group, shares)) if is_abroad => {
+                (self.is_behind(id, group), shares.draw(id.region, place(), group).to_bits())
+            }
             Some((group, shares)) => (!shares.is_for_home(id.region, group, || self.is_behind(id, group)), 0),
             // A call that any node can answer keeps to one, which then has a stock of ids, and the states of long reads.
             None => (!has_room, (place() << u16::BITS | (usize::from(id.number) ^ self.lot)) as u64),

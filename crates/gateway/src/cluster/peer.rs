@@ -12,6 +12,7 @@ use tonic::Status;
 
 use super::health::{Grade, Health, LAST_PATIENCE, Signs, Wait};
 use super::link::{Asked, Link};
+use super::repair::Places;
 use super::wide::WideWindows;
 
 /// A worker gets a link of its own once so many calls for it in one second have had to go through another. A large
@@ -42,6 +43,7 @@ pub struct Peer {
     pub grade: Cell<Grade>,
     pub state: RefCell<State>,
     pub sent: IntCounter,
+    pub places: Rc<Places>,
 }
 
 #[derive(Default)]
@@ -85,7 +87,8 @@ pub struct Line {
     pub pinged: Instant,
     pub awaits_pong: bool,
     condition: Condition,
-    behind: Vec<Shard>,
+    /// It is `None` until a ping has been answered, since a welcome has no such list.
+    behind: Option<Vec<Shard>>,
     wait: Wait,
     /// On a link for large requests, a ping that only shows whether the link is alive.
     probe: Option<Asked>,
@@ -120,6 +123,7 @@ impl Peer {
             name,
             grade: Cell::default(),
             state: RefCell::default(),
+            places: Rc::default(),
         }
     }
 
@@ -207,7 +211,7 @@ impl State {
             pinged: asked,
             awaits_pong: true,
             condition: Condition::Well,
-            behind: Vec::new(),
+            behind: None,
             wait: Wait::default(),
             probe: None,
         });
@@ -227,13 +231,18 @@ impl State {
     /// Takes in the shards in which that link's worker says that it is behind.
     pub fn note_behind(&mut self, link: &Rc<Link>, shards: Vec<Shard>) {
         if let Some(line) = self.lines.iter_mut().find(|line| Rc::ptr_eq(&line.link, link)) {
-            line.behind = shards;
+            line.behind = Some(shards);
         }
     }
 
     /// Whether it has yet to catch up in that shard.
     pub fn is_behind(&self, shard: Shard) -> bool {
-        self.lines.iter().any(|line| line.behind.binary_search(&shard).is_ok())
+        self.lines.iter().flat_map(|line| &line.behind).any(|shards| shards.binary_search(&shard).is_ok())
+    }
+
+    /// Whether any of its workers has said in which shards it is behind.
+    pub fn has_listed_shards(&self) -> bool {
+        self.lines.iter().any(|line| line.behind.is_some())
     }
 
     /// Takes in how long that answer has taken.

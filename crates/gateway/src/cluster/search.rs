@@ -16,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorate_call::wire::{self, Foreign, Needs, Reply, Request};
 use quorate_call::{Answer, Order, failed_harmlessly, project_of};
-use quorate_protocol::{GroupId, Instant, NodeId, Tenant};
+use quorate_protocol::{GroupId, Instant, NodeId, Shard, Tenant};
 use quorate_route::{Error, Holders, WRITE_LIFE};
 use quorate_transport::uptime;
 use smallvec::SmallVec;
@@ -28,15 +28,17 @@ use super::dial::bad_token;
 use super::health::Grade;
 use super::link::{Asked, Link};
 use super::peer::Peer;
+use super::repair::Place;
 use super::upkeep::PING_BUSY_EVERY;
 use crate::calls::{Answered, Limit, Nodes};
 use crate::metrics::count_further_copy;
 
 /// A call that has nowhere to go looks again after this long, if nothing changes sooner.
 pub(super) const PAUSE: Duration = Duration::from_millis(50);
-/// A call waits for credit until it has only one in so many parts of its time left. It is then refused, and is not in doubt.
+/// A call waits for credit or a place until it has only one in so many parts of its time left. It is then refused, and is not in doubt.
 const PARTS_OF_ITS_TIME: u32 = 6;
 const LINK_IS_FULL: &str = "the gateway is given more than its connection to a node carries: spread the clients over more machines, or add nodes";
+const UNDER_REPAIR: &str = "every region is still catching up on this group's shard, and takes only a few of its calls meanwhile: `quorate status` shows how far they are";
 /// A transaction begins at a running time that is no older than this.
 const MAX_TIME_AGE: Duration = Duration::from_secs(5);
 /// One that is no older than this can be carried forward to the present.
@@ -55,8 +57,17 @@ struct Copies<'a> {
     running: SmallVec<[Running; 2]>,
     /// A copy that has ended may have had an effect.
     is_in_doubt: bool,
-    /// The link that had no credit for the last copy.
-    full_link: Option<Rc<Link>>,
+    /// What has kept the last copy back.
+    obstacle: Option<Obstacle>,
+    /// It has one if its shard was under repair.
+    place: Option<Place>,
+}
+
+enum Obstacle {
+    /// This link has no credit.
+    Link(Rc<Link>),
+    /// The group's shard is under repair, and this node has no place for another such call.
+    Repair(Rc<Peer>, Shard, GroupId),
 }
 
 impl<'a> Copies<'a> {
@@ -72,20 +83,33 @@ impl<'a> Copies<'a> {
             expires,
             running: SmallVec::new(),
             is_in_doubt: false,
-            full_link: None,
+            obstacle: None,
+            place: None,
         }
     }
 
-    /// Sends a copy, unless the node has no link with room for it yet.
+    /// Sends a copy, unless the node has no link with room for it yet, or no place.
     fn send(&mut self, peer: &Rc<Peer>, now: Instant) -> bool {
         let is_large = self.order.size() > wire::LARGE;
         let Some(link) = self.cluster.link_to(peer, self.group, is_large, now) else { return false };
+        let mut place = None;
+        if self.place.is_none()
+            && let Some(group) = self.group
+            && let Some(shard) = self.cluster.shard_to_wait_for(self.order, group, peer)
+        {
+            place = peer.places.take();
+            if place.is_none() {
+                self.obstacle = Some(Obstacle::Repair(peer.clone(), shard, group));
+                return false;
+            }
+        }
         // A transaction that has a home would be aborted, and its work so far wasted.
         if !is_large && self.order.step.ticket().is_none() && !link.window.borrow().is_open() {
             self.cluster.ping_unless_within(peer, &link, Duration::ZERO, now);
-            self.full_link = Some(link);
+            self.obstacle = Some(Obstacle::Link(link));
             return false;
         }
+        self.place = self.place.take().or(place);
         let project = is_large.then(|| project_of(self.order.method, &self.order.request)).flatten();
         self.running.push((
             peer.clone(),
@@ -195,20 +219,25 @@ impl Nodes for Rc<Cluster> {
                         return Ok(copies.conclude(node, answer));
                     }
                 }
-                copies.full_link = None;
+                copies.obstacle = None;
                 match next.filter(|next| copies.send(next, now)) {
                     Some(next) => {
                         asked.push(next.id);
                         cause.replace("failover").inspect(|cause| count_further_copy(cause));
                     }
                     None if best_running.is_none()
-                        && let Some(link) = copies.full_link.take() =>
+                        && let Some(obstacle) = copies.obstacle.take() =>
                     {
                         let time = WRITE_LIFE.min(copies.expires.since(began));
-                        let (last, turn) =
-                            (began + (time - time / PARTS_OF_ITS_TIME), link.window.borrow_mut().wait());
+                        let last = began + (time - time / PARTS_OF_ITS_TIME);
+                        let (turn, why) = match obstacle {
+                            Obstacle::Link(link) => (link.window.borrow_mut().wait(), LINK_IS_FULL),
+                            Obstacle::Repair(peer, shard, group) => {
+                                (peer.places.wait(shard, group), UNDER_REPAIR)
+                            }
+                        };
                         if now >= last || Box::pin(timeout(last.since(now), turn)).await.is_err() {
-                            let why = self.readiness().err().unwrap_or_else(|| LINK_IS_FULL.into());
+                            let why = self.readiness().err().unwrap_or_else(|| why.into());
                             return Err(Error::Unavailable { why, sent: copies.has_strays() });
                         }
                         now = uptime();

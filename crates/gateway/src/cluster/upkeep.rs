@@ -110,6 +110,7 @@ impl Cluster {
             self.grade(peer, now, elapsed);
             let wait = peer.state.borrow().wait();
             peer.state.borrow_mut().wide.adjust(wait, elapsed);
+            self.tend_places(peer, now, elapsed);
         }
         self.adjust_shares(now, elapsed);
     }

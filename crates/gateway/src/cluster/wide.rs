@@ -21,6 +21,16 @@ const GAIN: f64 = 1.5;
 /// A window begins with enough for one commit to go at its full speed, and never falls below half of that.
 const FIRST: f64 = PARTS_AT_ONCE as f64;
 
+/// The exponent by which a window grows, after calls have had this `wait` at its node for the last `elapsed`.
+pub fn growth(wait: Duration, is_used: bool, is_used_up: bool, elapsed: Duration) -> f64 {
+    let room = match (1.0 - 2.0 * wait.div_duration_f64(HARMLESS_WAIT)).max(-1.0) {
+        _ if !is_used => -1.0,
+        room if !is_used_up => room.min(0.0),
+        room => room,
+    };
+    GAIN * room * elapsed.as_secs_f64()
+}
+
 /// The windows of the projects that are sending wide commits to a node.
 #[derive(Default)]
 pub struct WideWindows(FxHashMap<Tenant, Rc<WideWindow>>);
@@ -46,12 +56,8 @@ impl WideWindows {
     pub fn adjust(&mut self, wait: Duration, elapsed: Duration) {
         self.0.retain(|_, window| {
             let WideWindow { free, places, wanted } = &**window;
-            let room = match (1.0 - 2.0 * wait.div_duration_f64(HARMLESS_WAIT)).max(-1.0) {
-                _ if Rc::strong_count(window) == 1 => -1.0,
-                room if free.available_permits() > 0 => room.min(0.0),
-                room => room,
-            };
-            wanted.update(|it| (FIRST / 2.0).max(it * (GAIN * room * elapsed.as_secs_f64()).exp()));
+            let growth = growth(wait, Rc::strong_count(window) > 1, free.available_permits() == 0, elapsed);
+            wanted.update(|it| (FIRST / 2.0).max(it * growth.exp()));
             match (wanted.get() as usize).checked_sub(places.get()) {
                 Some(more) => {
                     places.update(|it| it + more);

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use quorate_call::{Library, Method, Order};
+use quorate_call::{Library, Method, Order, Sight};
 use quorate_protocol::{GroupId, Tenant};
 use quorate_route::{WRITE_LIFE, WriteLife};
 use rand::{Rng, random_range};
@@ -36,6 +36,7 @@ pub struct Record {
     trace: RefCell<DefaultHasher>,
     /// Clients try no call again, as most of Google's do not with a commit.
     pub are_failures_final: Cell<bool>,
+    pub are_reads_of_snapshots: Cell<bool>,
 }
 
 struct Call {
@@ -192,7 +193,9 @@ impl Rig {
         };
         let mut request = [&group.0[..], &number.to_le_bytes()].concat();
         request.resize(bytes, 0);
-        let (order, through) = (Order::plain(method, Library::None, request.into()), &self.gateways[gateway]);
+        let sight = (!is_commit && self.record.are_reads_of_snapshots.get()).then_some(Sight::One(group));
+        let order = Order { sight, ..Order::plain(method, Library::None, request.into()) };
+        let through = &self.gateways[gateway];
         let unless_done = |may_take_effect| if may_take_effect { Told::InDoubt } else { Told::NothingDone };
         let told = match through.cluster.to_group(Some(group), &order, true, limit).await {
             Ok(it) => match &it.answer.result {

@@ -7,6 +7,7 @@ mod crowding;
 mod load;
 mod node;
 mod overload;
+mod repair;
 mod scenarios;
 
 use std::cell::RefCell;

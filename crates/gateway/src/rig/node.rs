@@ -8,7 +8,7 @@ use std::time::Duration;
 use quorate_admission::{Class, Request as Work, Settings};
 use quorate_call::wire::{self, Condition, Head, Pong, Preface, Reply, Request, Welcome};
 use quorate_call::{Answer, Message, Order};
-use quorate_protocol::{Instant, NodeId};
+use quorate_protocol::{Instant, NodeId, Shard};
 use quorate_transport::frame::{Connection, Inbox, Outbox};
 use quorate_transport::uptime;
 use quorate_turn::admission::{Admission, ControllerCell};
@@ -27,6 +27,9 @@ use super::{Access, Shape, address};
 const TO_DECODE: u64 = 3;
 const TO_READ: u64 = 30;
 const TO_COMMIT: u64 = 300;
+/// A page of a repair takes it so many, and is followed by a pause if it is this late.
+const TO_REPAIR: u64 = 5000;
+const REPAIR_GIVES_WAY_AT: Duration = Duration::from_millis(45);
 /// A commit then waits so long for other regions.
 const ROUND: Duration = Duration::from_millis(80);
 const READ_ANSWER_BYTES: usize = 1000;
@@ -45,6 +48,8 @@ pub struct Node {
     pub calls: Cell<u64>,
     /// Whether its workers are hardly ever idle. They then take any queue before their machine for their own lag.
     pub is_saturated: Cell<bool>,
+    /// Whether it is behind in all shards. A current read then costs it as much as a commit.
+    pub is_behind: Cell<bool>,
     shape: Shape,
     workers: Vec<Rc<Worker>>,
     /// It is `None` while the node is dead.
@@ -71,7 +76,7 @@ impl Node {
             spawn_local(worker.clone().take_turns());
             worker
         };
-        let (access, calls, is_saturated, connections, process) = Default::default();
+        let (access, calls, is_saturated, is_behind, connections, process) = Default::default();
         let workers = (0..shape.workers).map(worker).collect();
         let node = Node {
             id,
@@ -79,6 +84,7 @@ impl Node {
             access,
             calls,
             is_saturated,
+            is_behind,
             shape,
             workers,
             connections,
@@ -114,6 +120,21 @@ impl Node {
     /// Leaves each worker this part of a core.
     pub fn starve(&self, part: f64) {
         self.workers.iter().for_each(|worker| worker.core.rate.set(Some(part * 1e6)));
+    }
+
+    /// It is behind until its first worker has done so many pages of repair, which give way to any queue of calls.
+    pub async fn repair(self: Rc<Self>, pages: u32) {
+        self.is_behind.set(true);
+        let core = &self.workers[0].core;
+        for _ in 0..pages {
+            let asked = uptime();
+            core.carry(TO_REPAIR).await;
+            let took = uptime().since(asked);
+            if took > REPAIR_GIVES_WAY_AT {
+                sleep(3 * took).await;
+            }
+        }
+        self.is_behind.set(false);
     }
 
     pub fn accept(self: &Rc<Self>, socket: DuplexStream) {
@@ -154,7 +175,8 @@ impl Node {
                     Request::Hello(_) => Reply::Welcome(self.welcome(worker)),
                     Request::Ping => {
                         outbox.set_beat(wire::beat_in(request));
-                        Reply::Pong(self.pong(worker), None)
+                        let behind = self.is_behind.get().then(|| (0..super::SHARDS).map(Shard).collect());
+                        Reply::Pong(self.pong(worker), behind)
                     }
                     Request::Chart => Reply::Chart(self.shape.chart()),
                     Request::Locate(node) => Reply::Address(address(node)),
@@ -192,17 +214,21 @@ impl Node {
             Ok(permit) => permit,
             Err(rejected) => return Answer::refusal(Status::unavailable(rejected.to_string())),
         };
-        worker.core.carry(if order.method.writes() { TO_COMMIT } else { TO_READ }).await;
+        let is_dear =
+            order.method.writes() || (self.is_behind.get() && !self.record.are_reads_of_snapshots.get());
+        worker.core.carry(if is_dear { TO_COMMIT } else { TO_READ }).await;
         if uptime() >= expires {
             return Answer::refusal(Status::deadline_exceeded("its time is over"));
         }
         let (mut answer, mut reply) = (Answer::refusal(Status::ok("")), call.to_le_bytes().to_vec());
         if order.method.writes() {
             self.record.note_effect(call);
-            sleep(ROUND).await;
             answer.report.fate = Fate::Committed;
         } else {
             reply.resize(READ_ANSWER_BYTES, 0);
+        }
+        if is_dear {
+            sleep(ROUND).await;
         }
         Answer { result: Ok(Message::copied(&reply)), ..answer }
     }

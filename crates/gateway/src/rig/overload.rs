@@ -3,7 +3,7 @@
 use super::*;
 
 /// The calls that a node does in a second with a quarter of a core.
-const SATURATION: f64 = 4000.0;
+pub const SATURATION: f64 = 4000.0;
 
 /// Runs a test at a node that has a quarter of a core. The others are dead, so nobody stands in, and no call is tried again.
 fn at_one_node(test: impl AsyncFnOnce(&Rc<Rig>) + Send) {

@@ -9,7 +9,7 @@ use super::*;
 const MEDIUM: Shape = Shape { nodes_per_region: 3, workers: 2, ..Shape::SMALL };
 
 impl Rig {
-    fn offer_everywhere(self: &Rc<Self>, rate: f64) -> Vec<Clients> {
+    pub fn offer_everywhere(self: &Rc<Self>, rate: f64) -> Vec<Clients> {
         (0..self.gateways.len()).map(|gateway| self.offer(gateway, rate)).collect()
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use quorate_admission::{Class, Request};
+use quorate_admission::{Class, Rejected, Request};
 use quorate_cluster::Directory;
 use quorate_protocol::{GroupId, NodeId, RegionId, Shard, Tenant};
 use quorate_route::{
@@ -86,8 +86,8 @@ impl Vantage for Peers {
         self.worker.admission().are_links_full()
     }
 
-    async fn admit_stalled(&self, tenant: Tenant) -> Option<Permit> {
-        self.worker.admission().admit(Request::new(Class::Stalled, tenant)).await.ok()
+    async fn admit_stalled(&self, tenant: Tenant) -> Result<Permit, Rejected> {
+        self.worker.admission().admit(Request::new(Class::Stalled, tenant)).await
     }
 }
 

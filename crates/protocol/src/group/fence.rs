@@ -93,13 +93,15 @@ impl IdleGroup {
         if self.continues_head(self.leader) {
             return cx.replica.fence_absent(cx.env, self.leader.region, self.only_proposer(Some(&void)));
         }
-        let mut is_in_sight = false;
+        let (mut is_in_sight, mut has_failed) = (false, false);
         for region in cx.quorum().others(cx.region()) {
             if self.has_same_holders(cx, Some(&void)) && !cx.replica.is_in_touch(cx.env, region) {
                 is_in_sight |= cx.replica.fence_absent(cx.env, region, cx.replica.incarnation(region));
+                has_failed |= cx.replica.has_failed_to_fence(region, cx.replica.incarnation(region));
             }
         }
-        is_in_sight
+        // The doubt ends only once all of them are fenced.
+        is_in_sight && !has_failed
     }
 
     /// Whether every replica that may hold an old proposal is in touch with this one, or with one of its peers.

@@ -101,16 +101,20 @@ impl Reads {
 }
 
 impl IdleGroup {
+    /// Whether a current read needs no word from a peer, once the slots that have been heard of are applied.
+    pub fn is_read_locally(&self, cx: &Cx, stamp: ReadStamp) -> bool {
+        self.head.lease_regions.contains(cx.region())
+            && cx.env.settings.lease_policy != LeasePolicy::None
+            && cx.replica.is_leased_for(cx.env, stamp)
+            && self.knows_recent_proposals(cx)
+    }
+
     /// Answers a current read if it is under a lease and calls for nothing else. An idle group has applied
     /// every slot that it has heard of, so there is nothing to wait for.
     pub(super) fn try_read(&mut self, cx: &mut Cx, ticket: Ticket, stamp: ReadStamp) -> bool {
-        let (leader, lease_regions) = (self.leader, self.head.lease_regions);
-        let is_answered = lease_regions.contains(cx.region())
-            && cx.env.settings.lease_policy != LeasePolicy::None
-            && cx.replica.is_leased_for(cx.env, stamp)
-            && lease_regions.contains(leader.region)
+        let is_answered = self.is_read_locally(cx, stamp)
+            && self.head.lease_regions.contains(self.leader.region)
             && !self.usage.is_ousted
-            && self.knows_recent_proposals(cx)
             && self.try_count_read(cx);
         if is_answered {
             cx.env.count(Event::LeaseRead);
@@ -121,6 +125,13 @@ impl IdleGroup {
 }
 
 impl Group {
+    /// Whether a current read would be answered at once.
+    pub fn is_readable(&self, cx: &Cx, footprint: &Footprint, stamp: ReadStamp) -> bool {
+        self.may_answer(cx)
+            && self.state.is_read_locally(cx, stamp)
+            && self.learner.last_relevant(self.applied(), cx.region(), footprint) <= self.applied()
+    }
+
     pub(super) fn on_read(
         &mut self,
         cx: &mut Cx,

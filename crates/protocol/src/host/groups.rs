@@ -15,8 +15,8 @@ use crate::replica::Progress;
 use crate::report::Event;
 use crate::writer::OwnVote;
 use crate::{
-    Answer, Ballot, GroupId, GroupMessage, Instant, Message, NodeId, RegionSet, ReplicaStatus, Report, Shard,
-    Slot, Stored, Testimony, Vigour, prefetch,
+    Answer, Ballot, Footprint, GroupId, GroupMessage, Instant, Message, NodeId, ReadStamp, RegionSet,
+    ReplicaStatus, Report, Shard, Slot, Stored, Testimony, Vigour, prefetch,
 };
 
 /// An idle group leaves the cache after one or two sweeps of this many seconds, even if there is room.
@@ -240,6 +240,18 @@ impl Host {
             Some(busy) => busy.group.settled(),
             None => self.groups.cache.get_mut(id, false)?.settled(),
         }
+    }
+
+    /// Whether a current read would be answered from memory, and without a word from any peer.
+    pub(super) fn is_readable(&mut self, id: GroupId, footprint: &Footprint, stamp: ReadStamp) -> bool {
+        let Some(replica) = self.replicas.get_mut(id.shard(self.env.settings.shards)) else { return false };
+        let is_stale = replica.marks.contains(id) || replica.marked_promises.contains_key(&id);
+        let cx = &Cx { env: &mut self.env, replica };
+        !is_stale
+            && match self.groups.busy.get(&id) {
+                Some(busy) => busy.group.is_readable(cx, footprint, stamp),
+                None => self.groups.cache.get_mut(id, false).is_some_and(|it| it.is_read_locally(cx, stamp)),
+            }
     }
 
     /// Whether too few of the group's replicas can be heard to confirm anything.

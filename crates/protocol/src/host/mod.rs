@@ -316,10 +316,29 @@ impl Host {
         footprint: Footprint,
         stamp: ReadStamp,
     ) {
-        // Script: clocks/a_direct_read_relies_on_no_lease
+        self.request(now, ticket, group, Input::Read(ticket, freshness, footprint, self.usable(stamp)));
+    }
+
+    /// The same for a current read that has not been admitted. If it would have to wait, it gets no answer, and has no effect.
+    /// Script: leases/a_read_that_is_only_tried_asks_no_peer
+    pub fn try_read(
+        &mut self,
+        now: Instant,
+        ticket: Ticket,
+        group: GroupId,
+        footprint: Footprint,
+        stamp: ReadStamp,
+    ) {
+        self.begin(now);
+        if self.is_readable(group, &footprint, self.usable(stamp)) {
+            self.read(now, ticket, group, Freshness::Current, footprint, stamp);
+        }
+    }
+
+    /// Script: clocks/a_direct_read_relies_on_no_lease
+    fn usable(&self, stamp: ReadStamp) -> ReadStamp {
         let is_unchecked = stamp == ReadStamp::NONE && !self.env.settings.trusts_own_clock;
-        let stamp = if is_unchecked && !Rule::LeaseNeedsStamp.is_off() { ReadStamp::BARRIER } else { stamp };
-        self.request(now, ticket, group, Input::Read(ticket, freshness, footprint, stamp));
+        if is_unchecked && !Rule::LeaseNeedsStamp.is_off() { ReadStamp::BARRIER } else { stamp }
     }
 
     /// Asks when a read that has been answered from the group's state after `slot` may be given to its client. That is

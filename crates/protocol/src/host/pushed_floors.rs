@@ -45,13 +45,14 @@ impl Host {
             return;
         }
         let (every, is_wanted) = (self.env.settings.ping_every, now < self.pushing.wanted_until);
-        self.pushing.next = Instant(now.0 - now.0 % every.as_micros() as u64) + every;
+        self.pushing.next = now.rounded_down(every) + every;
         // A process that has yet to hear of the upgrade takes no part.
         let Some(date) = self.env.date() else { return };
         self.follow_date(date);
         self.env.count(Event::FloorPushed);
         let word = Message::Floor { floor: self.env.pushed_floor, is_wanted };
-        for peer in Vec::from_iter(self.env.links.all.iter().map(|(peer, _)| peer)) {
+        let links = self.env.links.all.iter().filter(|(_, link)| !link.is_held_back(now));
+        for peer in Vec::from_iter(links.map(|(peer, _)| peer)) {
             // Script: times/a_pushed_floor_follows_the_votes
             if Rule::PushedFloorFollowsVotes.is_off() {
                 self.env.send(peer, word.clone());

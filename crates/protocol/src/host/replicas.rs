@@ -239,7 +239,9 @@ impl Host {
         };
         let is_behind = move |it: &&Replica| match it.status {
             ReplicaStatus::Good => {
-                it.is_about_to_inherit(env) || (self.unfinished.contains(&it.shard) && is_catching_up(it))
+                it.is_about_to_inherit(env)
+                    || it.awaits_recovering_peer(env)
+                    || (self.unfinished.contains(&it.shard) && is_catching_up(it))
             }
             ReplicaStatus::Recovering { .. } => true,
             ReplicaStatus::Superseded => false,

@@ -91,6 +91,11 @@ impl Replica {
         attempt.is_some() && !has_failed && env.now.since(*tried) < env.wait_before_fence(AWAITED_FOR)
     }
 
+    /// Whether the last attempt to fence that incarnation has failed.
+    pub fn has_failed_to_fence(&self, region: RegionId, incarnation: Incarnation) -> bool {
+        self.find_absence(region, incarnation).is_some_and(|index| self.absences[index].has_failed)
+    }
+
     pub fn is_fencing(&self) -> bool {
         self.absences.iter().any(|it| it.attempt.is_some())
     }

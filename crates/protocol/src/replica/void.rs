@@ -19,7 +19,7 @@ use super::Replica;
 use crate::context::Env;
 use crate::report::Event;
 use crate::rules::Rule;
-use crate::{Ballot, GroupId, Incarnation, RegionId, Seq, Slot, Table};
+use crate::{Ballot, GroupId, Incarnation, RegionId, ReplicaStatus, Seq, Slot, Table};
 
 /// If the stages have taken this long, some replica is far behind, and nobody waits for them.
 const VOID_WITHIN: Duration = Duration::from_secs(20);
@@ -114,6 +114,17 @@ impl Replica {
         };
         self.common_void().heir(env.me.region) < self.incarnation(env.me.region)
             && env.quorum().others(env.me.region).all(is_new)
+    }
+
+    /// Whether it has just recovered together with a peer that has yet to, as after a power cut. It cannot inherit before that.
+    pub fn awaits_recovering_peer(&self, env: &Env) -> bool {
+        let is_recovering = |region| {
+            self.candidate(env, region)
+                .is_some_and(|(_, it)| it.status == ReplicaStatus::Recovering { blank: false })
+        };
+        self.common_void().heir(env.me.region) < self.incarnation(env.me.region)
+            && self.streams.iter().all(|it| it.peer().is_none() || env.now.since(it.since) < VOID_WITHIN)
+            && env.quorum().others(env.me.region).any(is_recovering)
     }
 
     /// It is saved by this write, like whatever has been applied or voted until now.

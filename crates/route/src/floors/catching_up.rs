@@ -3,6 +3,7 @@
 use std::cell::Cell;
 
 use bytes::Bytes;
+use quorate_admission::Rejected;
 use quorate_cluster::Directory;
 use quorate_entity::{MemoryRows, Read};
 use quorate_protocol::{RegionId, Tenant};
@@ -46,8 +47,8 @@ impl Vantage for Split {
     fn do_others_have_room(&self) -> bool {
         false
     }
-    async fn admit_stalled(&self, _: Tenant) -> Option<()> {
-        Some(())
+    async fn admit_stalled(&self, _: Tenant) -> Result<(), Rejected> {
+        Ok(())
     }
 }
 

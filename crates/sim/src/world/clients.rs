@@ -118,6 +118,13 @@ impl World {
         let origin = self.process(node).commits_for.id().region;
         self.call(node, |host, now| match ask {
             Ask::Glance(_) => unreachable!("it needs no fresh state"),
+            // As at a real node, it is tried before admission. If that left it waiting, it would be answered twice.
+            Ask::Read(keys, Freshness::Current) => {
+                host.try_read(now, ticket, group, keys.footprint(), stamp);
+                if host.output().answers.iter().all(|(answered, _)| *answered != ticket) {
+                    host.read(now, ticket, group, Freshness::Current, keys.footprint(), stamp)
+                }
+            }
             Ask::Read(keys, freshness) => host.read(now, ticket, group, freshness, keys.footprint(), stamp),
             Ask::Turn(write) => {
                 let visitor = Some(origin).filter(|&region| region != node.id().region);

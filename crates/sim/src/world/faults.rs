@@ -35,6 +35,8 @@ pub enum Fault {
     Isolate(Nodes),
     /// Adds milliseconds to each direction between two sets of nodes.
     Slow(Nodes, Nodes, u64),
+    /// Each of these machines sends and receives only so many messages a second, through one queue. Zero ends that.
+    Ration(Nodes, u64),
     /// Ends cuts and delays between two sets of nodes.
     Join(Nodes, Nodes),
     /// Ends the sessions between two sets of nodes, which loses what is on its way.
@@ -210,6 +212,7 @@ impl World {
                 both_ways(one, other)
                     .for_each(|(from, to)| self.network.pipe(from, to).delay = millis * MILLIS);
             }
+            Fault::Ration(nodes, rate) => nodes.iter().for_each(|node| self.network.ration(node, rate)),
             Fault::Join(one, other) => both_ways(one, other).for_each(|(from, to)| self.join(from, to)),
             Fault::Reset(one, other) => pairs(one, other).for_each(|(one, other)| self.reset(one, other)),
             Fault::TimeOut => {

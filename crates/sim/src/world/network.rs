@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use quorate_protocol::{Entry, GroupMessage, Lane, LinkState, Message, ShardMessage, Vote};
 
-use super::{Cue, Event, Local, MILLIS, Micros, World};
+use super::{Cue, Event, Local, MILLIS, Micros, SECOND, World};
 use crate::names::{Node, Nodes};
 
 struct Flight {
@@ -36,15 +36,37 @@ pub struct Pipe {
     up: bool,
 }
 
-pub struct Network(Vec<Pipe>);
+/// The queue that all of a machine's messages pass.
+#[derive(Clone, Copy, Default)]
+struct Queue {
+    per_message: Micros,
+    empty_at: Micros,
+}
+
+pub struct Network {
+    pipes: Vec<Pipe>,
+    queues: [Queue; Node::COUNT],
+}
 
 impl Network {
     pub fn new() -> Network {
-        Network((0..Node::COUNT * Node::COUNT).map(|_| Pipe::default()).collect())
+        let pipes = (0..Node::COUNT * Node::COUNT).map(|_| Pipe::default()).collect();
+        Network { pipes, queues: [Queue::default(); Node::COUNT] }
     }
 
     pub fn pipe(&mut self, from: Node, to: Node) -> &mut Pipe {
-        &mut self.0[from.index() * Node::COUNT + to.index()]
+        &mut self.pipes[from.index() * Node::COUNT + to.index()]
+    }
+
+    pub fn ration(&mut self, node: Node, per_second: u64) {
+        self.queues[node.index()].per_message = SECOND.checked_div(per_second).unwrap_or(0);
+    }
+
+    /// Puts a message in the machine's queue, and returns how long it waits there.
+    fn enqueue(&mut self, node: Node, now: Micros) -> Micros {
+        let Queue { per_message, empty_at } = &mut self.queues[node.index()];
+        *empty_at = now.max(*empty_at) + *per_message;
+        *empty_at - now
     }
 }
 
@@ -100,7 +122,8 @@ impl World {
 
     fn launch(&mut self, from: Node, to: Node, lane: Lane, message: Message) {
         let (now, usual) = (self.now(), self.latency(from, to));
-        let mut due = now + self.vary(usual);
+        let queued = self.network.enqueue(from, now).max(self.network.enqueue(to, now));
+        let mut due = now + self.vary(usual) + queued;
         let pipe = self.network.pipe(from, to);
         let flights = &mut pipe.lanes[usize::from(lane == Lane::Bulk)];
         if lane == Lane::Stream {

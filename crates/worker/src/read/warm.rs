@@ -5,6 +5,7 @@
 
 use quorate_entity::{Meter, Read, Reply, read_metered};
 use quorate_protocol::{Confirmed, GroupId, Head, ReadStamp, Slot};
+use quorate_transport::stamp_by_boot_clock;
 
 use super::plan::ReadPlan;
 use super::steps::Reading;
@@ -32,7 +33,7 @@ impl Worker {
     /// is left with the new one. The caller must count the reply's memory.
     ///
     /// Nothing else happens on this thread meanwhile, so the steps may come in another order. The protocol is asked last, so that
-    /// it does not count a read twice which turns out to be cold.
+    /// it does not count a read twice which turns out to be cold. The read has not been admitted, so it begins nothing there.
     pub fn read_warm<'a>(
         &self,
         group: GroupId,
@@ -60,7 +61,9 @@ impl Worker {
         let is_answered = !self.may_follow_lost_writes(group, read, reply)
             && driver.ask_both_at_once(
                 (group, state),
-                reading.is_fresh(plan.freshness?, stamp),
+                |host, now, ticket| {
+                    host.try_read(now, ticket, group, plan.footprint(read), stamp_by_boot_clock(stamp))
+                },
                 reading.is_confirmed(reply.slot),
             )
             && read.is_meant_for(group, false);
