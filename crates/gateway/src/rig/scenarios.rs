@@ -9,7 +9,7 @@ use super::*;
 const MEDIUM: Shape = Shape { nodes_per_region: 3, workers: 2, ..Shape::SMALL };
 
 impl Rig {
-    fn offer_everywhere(self: &Rc<Self>, rate: f64) -> Vec<Clients> {
+    pub fn offer_everywhere(self: &Rc<Self>, rate: f64) -> Vec<Clients> {
         (0..self.gateways.len()).map(|gateway| self.offer(gateway, rate)).collect()
     }
 
@@ -291,4 +291,18 @@ fn a_busy_gateway_still_notices_any_worker_that_stops() {
             assert!(first.failed == 0 && first.reads[1] < 500 && later.reads[1] < 50, "{first:?} {later:?}");
         });
     }
+}
+
+#[test]
+fn a_transaction_with_a_read_time_does_not_seem_to_have_begun_before_a_pause() {
+    use crate::calls::Nodes;
+    Rig::run(1, Shape::SMALL, async |rig| {
+        for pause in [0, 200, 700, 2000, 4000] {
+            quorate_virtual_time::hold_up(Duration::from_millis(pause));
+            let (called, deadline) =
+                (quorate_transport::uptime().0, std::time::Instant::now() + Duration::from_secs(5));
+            let begun = rig.gateways[0].cluster.present_running_time(deadline).await.unwrap();
+            assert!((called..quorate_transport::uptime().0 + 1_000_000).contains(&begun), "after {pause} ms");
+        }
+    })
 }
