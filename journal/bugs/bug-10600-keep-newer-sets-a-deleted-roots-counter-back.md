@@ -6,10 +6,10 @@
 
 **The cause.** Every deleted entity came back as it was at `--time`.
 
-**The fix.** If newer entities are kept, a deleted root comes back as it last was. The group says when it was deleted, and the backup has the state before that. No program needs to tell us which properties are counters.
+**The fix.** The root comes back as it was at `--time`, except for its counters. The backup's log says which entities have asked for a number, from which counter and for which place. Each such counter is raised to the number that a kept entity has there. A first fix took the root's last state instead, which was [bug 10850](bug-10850-keep-newer-brings-back-a-stub.md).
 
-If the group has forgotten the deletion, or the backup lacks that moment, the root comes back as before, and the command says so. A refusal there would leave the deleted mail without a way back. If a delivery has made the root anew since its deletion, the numbers have begun again before any restore, and this does not undo that.
+If the backup does not run or cannot be read, the command says that the counters may be behind. A refusal there would leave the deleted mail without a way back. Commits within a gap of the backup are not seen. A root that a delivery has made anew is kept, as any newer entity is, and its numbers have begun again before any restore.
 
 **The test** is `a_root_that_comes_back_beside_newer_entities_gives_no_number_twice`.
 
-**The cost.** In that case the command waits for the backup, and reads the group once more.
+**The cost.** In that case the command waits for the backup, and reads the group's log once more.

@@ -100,10 +100,15 @@ impl Chain {
         let increment = block_on(Increment::read(&self.backup, self.shard, number, sizes))?;
         (self.chapter, self.newest) = (increment.index.chapter, increment.newest.unwrap_or(0));
         (self.footnote, self.mark) = (increment.footnote, increment.mark);
+        // The rows of an image that was interrupted belong to no state, so no later entry shows that they are out of date.
+        let is_interrupted = increment.index.listings.last().is_some_and(|it| it.tip.is_none());
         match increment.changes {
             Some(changes) => self.changes = changes,
             // Its index does not tell the entries that were saved during a sweep from the images.
             None => self.note_change(),
+        }
+        if is_interrupted {
+            self.note_change();
         }
         Ok(())
     }

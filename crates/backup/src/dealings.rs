@@ -2,44 +2,65 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quorate_entity::{Dealing, dealing, shared_version};
-use quorate_protocol::{GroupId, TxnId};
+use quorate_entity::{Dealing, Taken, dealing, numbers_taken, shared_version};
+use quorate_protocol::{GroupId, Shard, Txn, TxnId};
 
 use crate::format::Piece;
 use crate::stretch::Stretch;
 use crate::{Backup, Result, increment};
 
+/// A group's shard, and the number of that shard's last increment.
+fn chain_of(backup: &Backup, group: GroupId) -> Result<(Shard, u64)> {
+    let shard = group.shard(backup.label().shards);
+    Ok((shard, backup.bucket.list(&increment::folder(shard))?.into_keys().next_back().unwrap_or(1)))
+}
+
+/// Shows each of a group's transactions with its slot, from some time before this version on.
+fn each_transaction(
+    backup: &Backup,
+    group: GroupId,
+    version: u64,
+    mut take: impl FnMut(&Txn, u64),
+) -> Result<()> {
+    let (shard, end) = chain_of(backup, group)?;
+    let stretch = Stretch::find(backup, shard, end, Some([u64::MAX, version]), &|it| it == group)?;
+    stretch.read_pieces(backup, &mut |groups| {
+        for (_, piece) in groups.into_values().flatten() {
+            let Some(Piece::Run { first, entries, .. }) = piece else { continue };
+            for (entry, slot) in entries.iter().zip(first.0..) {
+                entry.txns.iter().for_each(|txn| take(txn, slot));
+            }
+        }
+        Ok(())
+    })
+}
+
+/// Shows the numbers that a group's commits have asked for since that time, and some earlier ones, as far as the backup has its log.
+pub fn numbers_since(backup: &Backup, group: GroupId, time: u64, mut take: impl FnMut(Taken)) -> Result<()> {
+    let version = backup.tally()?.version_at(time);
+    each_transaction(backup, group, version, |txn, _| numbers_taken(txn).into_iter().for_each(&mut take))
+}
+
 /// The groups that have shared a transaction or a message with this one after that time, as far as the backup has its log.
 /// A group that a transaction has only read has no share in it. Of a transaction that another group has decided, only that group is known.
 pub fn partners_since(backup: &Backup, group: GroupId, time: u64) -> Result<BTreeSet<GroupId>> {
     let time = backup.tally()?.version_at(time);
-    let shard = group.shard(backup.label().shards);
-    let end = backup.bucket.list(&increment::folder(shard))?.into_keys().next_back().unwrap_or(1);
+    let (shard, end) = chain_of(backup, group)?;
     let (mut partners, mut locks, mut decided) = (BTreeSet::new(), BTreeMap::<TxnId, _>::new(), Vec::new());
     let (mut finished, mut only_read) = (Vec::new(), BTreeSet::new());
-    let stretch = Stretch::find(backup, shard, end, Some([u64::MAX, time]), &|it| it == group)?;
-    stretch.read_pieces(backup, &mut |groups| {
-        for (_, piece) in groups.into_values().flatten() {
-            let Some(Piece::Run { first, entries, .. }) = piece else { continue };
-            let slots = entries.iter().zip(first.0..);
-            for (txn, slot) in slots.flat_map(|(entry, slot)| entry.txns.iter().map(move |txn| (txn, slot))) {
-                let is_later = shared_version(txn) > Some(time);
-                match dealing(txn) {
-                    Some(Dealing::Locks(id, others)) => drop(locks.insert(id, others)),
-                    Some(Dealing::Reads(id)) => drop(only_read.insert(id)),
-                    Some(Dealing::Resolves(id, primary)) if is_later && !only_read.contains(&id) => {
-                        partners.insert(primary);
-                    }
-                    Some(Dealing::Decides) if is_later => decided.push(txn.id),
-                    Some(Dealing::With(others) | Dealing::Finishes(others)) if is_later => {
-                        partners.extend(others)
-                    }
-                    Some(Dealing::Finishes(others)) => finished.push((slot, others)),
-                    _ => {}
-                }
+    each_transaction(backup, group, time, |txn, slot| {
+        let is_later = shared_version(txn) > Some(time);
+        match dealing(txn) {
+            Some(Dealing::Locks(id, others)) => drop(locks.insert(id, others)),
+            Some(Dealing::Reads(id)) => drop(only_read.insert(id)),
+            Some(Dealing::Resolves(id, primary)) if is_later && !only_read.contains(&id) => {
+                partners.insert(primary);
             }
+            Some(Dealing::Decides) if is_later => decided.push(txn.id),
+            Some(Dealing::With(others) | Dealing::Finishes(others)) if is_later => partners.extend(others),
+            Some(Dealing::Finishes(others)) => finished.push((slot, others)),
+            _ => {}
         }
-        Ok(())
     })?;
     partners.extend(decided.iter().filter_map(|id| locks.get(id)).flatten());
     // A Finish names only its least version. So it is later if the group's state at that time lacks its slot.

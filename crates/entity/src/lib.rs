@@ -119,6 +119,7 @@ pub use validate::validate_row;
 pub use value::{MEANING_VECTOR, SECONDS, timestamp};
 pub use write::{
     Applied, Commit, Committed, Dealing, Fingerprint, Finish, Format, Holder, Intent, Mutation,
-    NEEDS_UPGRADE, NOT_EMPTY, Observer, Outcome, Overlay, Record, Window, apply, apply_observed, dealing,
-    erased_at, is_sealed, later_format, proposed_entities, seal, shared_version, shows_erasure, unseal,
+    NEEDS_UPGRADE, NOT_EMPTY, Observer, Outcome, Overlay, Record, Taken, Window, apply, apply_observed,
+    dealing, erased_at, is_sealed, later_format, numbers_taken, proposed_entities, seal, shared_version,
+    shows_erasure, unseal,
 };

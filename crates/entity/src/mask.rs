@@ -67,7 +67,7 @@ impl PropertyPath {
         self.rest.len() + 1
     }
 
-    fn names(&self) -> impl Iterator<Item = &CompactString> {
+    pub(crate) fn names(&self) -> impl Iterator<Item = &CompactString> {
         std::iter::once(&self.first).chain(&self.rest)
     }
 

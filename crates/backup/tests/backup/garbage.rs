@@ -3,8 +3,9 @@
 use std::fs;
 use std::path::PathBuf;
 
-use quorate_backup::{Chain, Garbage};
+use quorate_backup::{Chain, Garbage, Saving};
 use quorate_protocol::Shard;
+use quorate_storage::Reach;
 
 use crate::world::World;
 
@@ -148,5 +149,23 @@ fn a_listing_that_fails_in_a_clean_shard_is_not_taken_for_old_garbage() {
     assert!(world.round_of(&mut chain, shard, world.now - RETENTION).is_err());
     assert_eq!(chain.garbage(), None);
     fs::remove_file(obstacle).unwrap();
+    world.assert_is_rid_of(&secret);
+}
+
+/// Bug 10852. The mailbox takes more than one file.
+#[test]
+fn what_an_interrupted_first_copy_has_saved_expires_in_a_quiet_shard() {
+    let mut world = World::new(6, None);
+    let (secret, shard) = world.write_secret();
+    let group = (2..=260).map(|message| world.write_large(message)).last().unwrap();
+    let mut chain = Chain::load(world.backup.clone(), shard, 0).unwrap();
+    let (mut draft, view) =
+        (chain.draft(0, world.now).unwrap(), world.store.view(group, Reach::Disk).unwrap());
+    draft.save(&world.store, &view, Saving { may_leave_gap: false, is_swept: true }).unwrap();
+    drop(draft);
+    assert!(!world.holders(&secret).is_empty());
+    (1..=260).for_each(|message| _ = world.deliver(1, message, Default::default()));
+    world.complete();
+    world.idle_for(2);
     world.assert_is_rid_of(&secret);
 }

@@ -352,6 +352,13 @@ pub enum Dealing {
     With(Vec<GroupId>),
 }
 
+/// The numbers that a transaction asks for, whether or not it has applied.
+pub fn numbers_taken(txn: &Txn) -> Vec<super::Taken> {
+    let unpacked = unseal(txn).and_then(unpack);
+    let body = unpacked.as_ref().and_then(|it| Body::decode(it));
+    body.iter().flat_map(|(_, body, _)| body.changes()).flat_map(super::Taken::by).collect()
+}
+
 /// That, if this is a step of a transaction over several groups or of a queue.
 pub fn dealing(txn: &Txn) -> Option<Dealing> {
     let unpacked = unseal(txn).and_then(unpack)?;

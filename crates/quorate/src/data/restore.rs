@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use prost::Message;
-use quorate_backup::{Backup, Point, Restored, parse_time, partners_since, show_time};
+use quorate_backup::{Backup, Point, Restored, numbers_since, parse_time, partners_since, show_time};
 use quorate_entity::pb;
 use quorate_entity::pb::mutation::{ConflictDetectionStrategy, Operation};
 use quorate_protocol::GroupId;
 use serde_json::json;
 
 use super::export::Chunk;
-use super::notation::{parse_filter, parse_key, show_key};
+use super::notation::{parse_key, show_key};
 use super::progress::{Progress, count};
 use super::writer::{Writer, Written};
 use super::{Common, tree};
@@ -109,7 +109,7 @@ pub fn run(args: Args) -> Result<()> {
     tree::check_complete(&root)?;
     let (name, top) = (show_key(&root), show_key(&pb::Key { path: root.path[..1].into(), ..root.clone() }));
     ensure!(name == top, "{name} is not the root of its group. Use --group {}", quoted(&top));
-    let (past, since, time, partners) = read_past(&args, &root).context("nothing was restored")?;
+    let (past, time, partners) = read_past(&args, &root).context("nothing was restored")?;
     let mut present = Entities::new();
     let read_at = tree::each_batch(&client, &root, tree::under(&root, ""), 0, |batch| {
         present.extend(batch.into_iter().map(by_key));
@@ -156,16 +156,13 @@ pub fn run(args: Args) -> Result<()> {
     }
     ensure!(newer == 0 || args.keep_newer || args.discard_newer, "nothing was restored: {choice}");
     differences.retain(|it| args.discard_newer || !it.is_newer());
-    if let Some(deleted) = differences.iter_mut().find(|it| it.key.path.len() == 1)
+    if let Some(deleted) =
+        differences.iter_mut().find(|it| it.key.path.len() == 1).and_then(|it| it.past.as_mut())
         && args.keep_newer
         && newer > 0
+        && let Err(why) = raise_counters(&args, deleted, &present, parse_time(&time)?)
     {
-        match last_state_of_root(&args, &client, &root, since) {
-            Ok(last) => deleted.past = Some(last),
-            Err(why) => remark!(
-                "{name} comes back as it was at {time}, so its counters may be behind the newer entities: {why:#}"
-            ),
-        }
+        remark!("Any counters of {name} may be behind the numbers of the newer entities: {why:#}");
     }
     crate::operator::ttl::check_none_expired(&client, project, differences.iter().flat_map(|it| &it.past))
         .context("nothing was restored")?;
@@ -197,8 +194,8 @@ pub fn run(args: Args) -> Result<()> {
     }
 }
 
-/// The group as the backup has it, its version then, and in words the time of that and its partners since.
-fn read_past(args: &Args, root: &pb::Key) -> Result<(Entities, u64, String, String)> {
+/// The group as the backup has it, and in words the time of that and its partners since.
+fn read_past(args: &Args, root: &pb::Key) -> Result<(Entities, String, String)> {
     let (backup, group) = (args.key.open(&args.from)?, quorate_entity::group_of(root)?);
     let (label, target) = (backup.label(), &args.common.target);
     let status = backup::status(target)?;
@@ -218,40 +215,28 @@ fn read_past(args: &Args, root: &pb::Key) -> Result<(Entities, u64, String, Stri
         remark!("{} was erased at {}. A restore brings it back.", show_key(root), tally.show(erased));
     }
     let partners = args.time.map(|time| name_partners(&backup, group, time)).unwrap_or_default();
-    let since = restored.as_ref().map_or(0, |it| it.version);
-    let time = args.time.unwrap_or(tally.offsets.time_of(covered.max(since)));
+    let time =
+        args.time.unwrap_or(tally.offsets.time_of(covered.max(restored.as_ref().map_or(0, |it| it.version))));
     let entities = restored
         .into_iter()
         .flat_map(|it| it.entities)
         .map(|(_, row)| pb::EntityResult::decode(row).map(by_key));
-    Ok((entities.collect::<Result<_, _>>()?, since, show_time(time), partners))
+    Ok((entities.collect::<Result<_, _>>()?, show_time(time), partners))
 }
 
-/// A deleted root as it last was. Its counters are then no lower than the numbers that newer entities have taken from them.
-fn last_state_of_root(args: &Args, client: &Client, root: &pb::Key, since: u64) -> Result<pb::Entity> {
-    let is_root = |entity: &pb::Entity| entity.key.as_ref().is_some_and(|key| key.path.len() == 1);
-    let mut deleted = None;
-    let mut deletions = tree::under(root, "__deleted__");
-    let is_later = parse_filter(&format!("__version__>{since}"), &args.common.partition())?;
-    let filters = deletions.filter.take().into_iter().chain([is_later]).collect();
-    let both = pb::CompositeFilter { op: pb::composite_filter::Operator::And.into(), filters };
-    deletions.filter = Some(pb::Filter { filter_type: Some(pb::filter::FilterType::CompositeFilter(both)) });
-    tree::each_batch(client, root, deletions, 0, |batch| {
-        deleted =
-            deleted.or(batch.iter().find(|it| it.entity.as_ref().is_some_and(is_root)).map(|it| it.version));
-        Ok(())
-    })?;
-    let before = deleted.context("the group has forgotten when its root was deleted")? as u64 - 1;
+/// Raises the counters of a root that comes back, so that they do not give the numbers of the present entities again.
+fn raise_counters(args: &Args, root: &mut pb::Entity, present: &Entities, time: u64) -> Result<()> {
     let (backup, target) = (args.key.open(&args.from)?, &args.common.target);
-    if backup::status(target)?.running.is_some_and(|running| running.id == backup.label().id) {
-        backup::wait(target, Duration::MAX)?;
-    }
-    let time = backup.tally()?.offsets.time_of(before);
-    let rows = read_group(&backup, quorate_entity::group_of(root)?, Some(time))?
-        .into_iter()
-        .flat_map(|it| it.entities);
-    let mut entities = rows.filter_map(|(_, row)| pb::EntityResult::decode(row).ok()?.entity);
-    entities.find(is_root).context("the backup lacks its last state")
+    let is_running = backup::status(target)?.running.is_some_and(|running| running.id == backup.label().id);
+    let waited = is_running.then(|| backup::wait(target, Duration::MAX));
+    let group = quorate_entity::group_of(root.key.as_ref().context("the root has no key")?)?;
+    numbers_since(&backup, group, time, |taken| {
+        let holder = present.get(&taken.key.encode_to_vec()).and_then(|it| it.entity.as_ref());
+        if let Some(number) = holder.and_then(|it| taken.number_in(it)) {
+            taken.raise(root, number);
+        }
+    })?;
+    waited.context("this backup does not run, and so may lack the latest of them")?.map(drop)
 }
 
 fn read_group(backup: &Backup, group: GroupId, time: Option<u64>) -> Result<Option<Restored>> {

@@ -276,10 +276,11 @@ pub fn run(Args { command, json, target, .. }: Args) -> Result<()> {
             let backup = key.open(&named_or_running(from, &target)?)?;
             // A backup that is named needs no cluster.
             let is_running = |it: BackupStatus| it.running.is_some_and(|it| it.id == backup.label().id);
-            if !is_named || status(&target).is_ok_and(is_running) {
-                wait(&target, Duration::MAX).context("the backup may lack the latest erasures")?;
-            }
-            super::erasures::list(&backup, since, json)
+            let waited =
+                (!is_named || status(&target).is_ok_and(is_running)).then(|| wait(&target, Duration::MAX));
+            // The list is needed most when the cluster cannot bring its backup up to date.
+            super::erasures::list(&backup, since, json)?;
+            waited.transpose().map(drop).context("the list may lack erasures after the backup's end")
         }
         Command::Stop => match target.connect()?.post::<Option<String>>("/admin/backup/stop", &())? {
             stopped if json => say!("{}", json!({ "stopped": stopped })),

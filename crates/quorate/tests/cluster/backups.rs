@@ -491,6 +491,27 @@ fn a_root_that_comes_back_beside_newer_entities_gives_no_number_twice() {
     );
 }
 
+/// Bug 10850. The root is made anew by a delivery after an erasure, and is then deleted again.
+#[test]
+fn a_root_comes_back_as_it_was_but_for_the_counters_that_newer_entities_have_passed() {
+    let desk = Desk::new();
+    let (_server, url) = (desk.serve(""), desk.url());
+    let deliver = |name, counter| {
+        desk.run(&format!(r#"quorate put User/ada/Message/{name} 'uid=[{{"__next__":"{counter}"}}]'"#))
+    };
+    desk.run("quorate put User/ada name=Ada unread=1 last=5");
+    desk.run(&format!("quorate backup start --to {url} && quorate backup wait"));
+    let time = now();
+    desk.run("quorate put User/ada name=spoiled unread=9 && quorate delete --recursive User/ada");
+    drop([deliver("a", "last"), deliver("b", "uids.sent"), deliver("c", "uids.sent")]);
+    desk.run("quorate delete User/ada");
+    desk.run(&format!("quorate restore --from {url} --time {time} --group User/ada --apply --keep-newer"));
+    let root = desk.run("quorate get User/ada --json");
+    for property in [r#""name":"Ada""#, r#""unread":1"#, r#""last":5"#, r#""uids":{"sent":2}"#] {
+        assert!(root.contains(property), "{root}");
+    }
+}
+
 /// Bug 2668.
 #[test]
 fn a_backup_takes_the_writes_that_have_replaced_lost_ones() {

@@ -46,6 +46,22 @@ async fn while_the_store_refuses_deletes_status_says_so_and_afterwards_an_erased
     assert!(desk.restored(URL).contains("bob"));
 }
 
+/// Bug 10851.
+#[test]
+fn erasures_are_listed_although_the_backup_does_not_get_on() {
+    let (desk, store) = Desk::with_store();
+    let _server = desk.serve("");
+    desk.run(&format!("quorate put User/ada && quorate backup start --to {URL} && quorate backup wait"));
+    let before = super::now();
+    desk.run("quorate erase User/ada && quorate backup wait");
+    store.decide_by(|it| if it.method == "PUT" { Fate::Status(403) } else { Fate::Served });
+    desk.refuses(
+        &format!("quorate backup erasures --from {URL} --since {before} > list"),
+        "may lack erasures",
+    );
+    desk.run("grep User/ada list");
+}
+
 /// Bug 9251. One node's store is a copy of the real one, as an old folder beneath a lost mount is.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn what_a_node_writes_to_a_copy_of_the_backup_does_not_count() {
