@@ -15,7 +15,7 @@ A wait that ends after the anchor's time stands for that much running time from 
 | Option | Verdict |
 |---|---|
 | Cap the time by the slowest clock, and keep 0.1% | One slow clock would stop expiry. With a region dark, the error would still grow |
-| Cap it by the second slowest | Four fast clocks would delete early |
+| Cap it only by the second slowest | Four fast clocks would delete early. It was [added later](../bugs/bug-10806-expiry-keeps-a-fast-date-after-clocks-are-put-right.md) as a second bound |
 | **Leave out 5%** | Chosen. It costs nothing while all regions are heard and right. Otherwise expiry falls behind by 72 minutes a day. No better bound exists, since the dark or slow clock may be the right one |
 | Reckon only from the stored anchor | That is up to five minutes old, so a region that went dark would take 15 s back at once, and a policy `--within 10s` would be late. Each node therefore remembers its latest proof |
 | Renew the anchor every few seconds instead | Each renewal sends the map to all nodes and gateways |

@@ -66,10 +66,16 @@ impl Offsets {
         Offsets(self.0.iter().copied().take_while(|it| it.offset <= offset).collect())
     }
 
-    /// Whether the state at this version can lack writes that were acknowledged before its time, because a wrong date has put them above it.
-    pub fn may_lack_earlier_writes(&self, version: u64) -> bool {
+    /// The lowest version that a time can safely stand for. A time from before the last rise can lack writes that a wrong date has put
+    /// above it. And a time of that date comes again if the clocks make the same error twice, which a node may not know yet.
+    pub fn first_since_rise(&self) -> u64 {
+        self.0.last().map_or(0, |it| it.after + 1)
+    }
+
+    /// Whether this version is from before a rise that a wrong date has caused. A restore leaves no such doubt.
+    pub fn precedes_a_correction(&self, version: u64) -> bool {
         let mut corrections = self.corrections().zip(&self.0);
-        corrections.any(|((corrected, _), rise)| version <= corrected && rise.after > corrected + MAX_SKEW)
+        corrections.any(|((corrected, _), rise)| version <= rise.after && rise.after > corrected + MAX_SKEW)
     }
 
     /// Whether a node whose clock shows this `time` may have missed the correction that has led to the last rise.
@@ -257,9 +263,9 @@ mod tests {
     #[test]
     fn only_a_correction_leaves_earlier_times_without_their_writes() {
         let (offsets, restored) = (corrected(), Offsets::default().after_restore(NOW, NOW + DAY, 0));
-        assert!(offsets.may_lack_earlier_writes(NOW - MINUTE));
-        assert!(!offsets.may_lack_earlier_writes(offsets.stamp(NOW)));
-        assert!(!restored.may_lack_earlier_writes(NOW - MINUTE));
+        assert!([NOW - MINUTE, NOW + 2 * DAY].iter().all(|&it| offsets.precedes_a_correction(it)));
+        assert!(!offsets.precedes_a_correction(offsets.stamp(NOW)));
+        assert!(!restored.precedes_a_correction(NOW - MINUTE));
     }
 
     #[test]

@@ -312,12 +312,14 @@ impl WallClock {
     /// What the clocks that have been heard lately show, if the time is confirmed.
     pub fn showing(&self) -> Option<Clocks> {
         let (date, others, own) = (self.confirmed_time()?, self.shown_by_others(), micros_since_1970());
-        let shown = || others.iter().flatten().copied();
+        let mut shown = Vec::from_iter(others.iter().flatten().copied().chain([own]));
+        shown.sort_unstable();
         Some(Clocks {
             date,
-            slowest: shown().fold(own, u64::min),
-            fastest: shown().fold(own, u64::max),
-            are_all_heard: shown().count() + 1 == self.quorum.count(),
+            slowest: shown[0],
+            second_slowest: *shown.get(1).unwrap_or(&own),
+            fastest: shown[shown.len() - 1],
+            are_all_heard: shown.len() == self.quorum.count(),
             is_alone: self.quorum == Quorum::ONE,
             // It is read last, so that a pause of the process only makes the clocks seem slower.
             running: self.running_time(),

@@ -133,7 +133,7 @@ impl Dates {
     }
 
     /// The highest stamp that has been stored.
-    pub fn highest(&self) -> u64 {
+    fn highest(&self) -> u64 {
         self.saved.load(SeqCst)
     }
 

@@ -139,11 +139,6 @@ impl Node {
         self.clock.wall.lead()
     }
 
-    /// The highest [`Node::stamp`] that this node knows to have been reached. It is ahead of that one while a rise is due.
-    pub fn highest_stamp(&self) -> u64 {
-        self.stamp().max(self.clock.dates.highest())
-    }
-
     /// [`Node::stamp`], if a majority of the regions has confirmed the clock recently.
     pub fn stamp_if_confirmed(&self) -> Option<u64> {
         self.clock.wall.confirmed()

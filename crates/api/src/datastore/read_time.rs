@@ -48,11 +48,10 @@ impl Call<'_> {
         if self.node.stamp_if_confirmed().is_some() {
             _ = self.node.stamp_to_use(self.deadline).await;
         }
-        // A time of a wrong date that this node has used keeps its meaning until the offset has risen above it.
-        let (offsets, now, reached) = (self.router.offsets(), self.node.stamp(), self.node.highest_stamp());
+        let (offsets, now) = (self.router.offsets(), self.node.stamp());
         match handle.map(|it| self.node.running_time().saturating_sub(it.begun)) {
-            Some(age) => offsets.version_since(time, now.saturating_sub(age), reached),
-            None => offsets.version_at(time, reached),
+            Some(age) => offsets.version_since(time, now.saturating_sub(age), now),
+            None => offsets.version_at(time, now),
         }
     }
 
@@ -107,7 +106,10 @@ impl Call<'_> {
 
     /// The earliest `read_time` that is accepted `now`, other than the version of a group that is read.
     pub(super) fn oldest_time(&self, now: u64) -> u64 {
-        self.router.age_counts_from(now).saturating_sub(MAX_AGE_MICROS)
+        self.router
+            .age_counts_from(now)
+            .saturating_sub(MAX_AGE_MICROS)
+            .max(self.router.offsets().first_since_rise())
     }
 
     fn check_time(&self, time: u64) -> Result<(), Status> {
@@ -161,11 +163,7 @@ impl Call<'_> {
 /// [`Call::read_time_of`], where there is no call.
 pub fn read_time_of(datastore: &Datastore, version: u64) -> Option<u64> {
     let offsets = datastore.router.offsets();
-    if offsets.is_empty() {
-        Some(version)
-    } else {
-        offsets.read_time_of(version, datastore.node.highest_stamp())
-    }
+    if offsets.is_empty() { Some(version) } else { offsets.read_time_of(version, datastore.node.stamp()) }
 }
 
 /// [`Call::version_within`], where there is no call.
@@ -184,6 +182,7 @@ pub fn version_within(
         // It is recent, but not so recent that another node would wait for it. Of old times, only a version can be read.
         _ if router.keeps_times_closed() => Some(period.nearest(now.saturating_sub(RECENT_MICROS / 2)))
             .filter(|&time| router.age_counts_from(now).saturating_sub(time) < MAX_AGE_MICROS / 2)
+            .filter(|&time| time >= router.offsets().first_since_rise())
             .unwrap_or(period.from),
         _ => {
             let age = age.saturating_add(began.elapsed().as_micros() as u64 + SETTLED_AFTER_MICROS);

@@ -34,9 +34,7 @@ impl Call<'_> {
         let time = match time {
             Some(time) => match self.version_at(time).await {
                 // An exact version names a state that the scan has chosen itself.
-                version
-                    if time <= Offsets::EXACT && self.router.offsets().may_lack_earlier_writes(version) =>
-                {
+                version if time <= Offsets::EXACT && self.router.offsets().precedes_a_correction(version) => {
                     return Err(super::read_time::from_before_a_rise());
                 }
                 version => Some(version),

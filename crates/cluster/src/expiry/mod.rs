@@ -42,6 +42,8 @@ pub struct Clocks {
     pub date: u64,
     /// Each clock that has been heard lately shows this or more.
     pub slowest: u64,
+    /// All but one of them do. With one region, that is its clock.
+    pub second_slowest: u64,
     /// What the fastest of them shows.
     pub fastest: u64,
     /// Those are the clocks of all regions.
@@ -89,10 +91,12 @@ pub struct Reckoning {
 
 /// The section as it stands at one moment.
 pub struct Present {
-    /// Its anchor is that moment.
+    /// What would be stored. Its anchor is that moment.
     pub expiry: Expiry,
     /// The time by which entities expire, if there is an anchor.
     pub time: Option<u64>,
+    /// The policies as they stand to that time. One whose wait is over is in force, however far the clocks hold the time back.
+    pub policies: Policies,
     /// The stored anchor should have been replaced by this one so much running time ago.
     pub overdue: Option<u64>,
 }
@@ -102,7 +106,7 @@ impl Reckoning {
     pub fn present(&mut self, stored: &Expiry, clocks: Clocks) -> Present {
         let (mut expiry, running) = (stored.clone(), clocks.running);
         let Some(anchor @ (from, then)) = stored.anchor else {
-            return Present { expiry, time: None, overdue: None };
+            return Present { policies: expiry.policies.clone(), expiry, time: None, overdue: None };
         };
         if self.stored.replace(anchor) != Some(anchor) {
             self.latest = anchor;
@@ -122,8 +126,15 @@ impl Reckoning {
         expiry.move_anchor((reached, running));
         let is_taken_back = reached < from + at_the_least(running.saturating_sub(then));
         let overdue = running.abs_diff(then).checked_sub(if is_taken_back { 0 } else { ANCHOR_LASTS });
-        let time = shown.max(reckoned.saturating_sub(DELAY)).min(clocks.date);
-        Present { expiry, time: Some(time), overdue }
+        // Two clocks that are behind may have been put right after all were fast. One alone must not stop expiry.
+        let time = shown.max(reckoned.saturating_sub(DELAY)).min(clocks.date).min(clocks.second_slowest);
+        let mut policies = expiry.policies.clone();
+        for from in policies.0.values_mut().flat_map(|own| own.values_mut()).flat_map(|it| &mut it.from) {
+            if *from > time {
+                *from = if *from > reached { time + (*from - reached) } else { 0 };
+            }
+        }
+        Present { expiry, time: Some(time), policies, overdue }
     }
 }
 

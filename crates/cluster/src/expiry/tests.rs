@@ -76,6 +76,7 @@ impl World {
         Clocks {
             date: shown[shown.len() / 2],
             slowest: shown[0],
+            second_slowest: shown[1],
             fastest: shown[shown.len() - 1],
             are_all_heard: shown.len() == 5 || self.mistake == Some(Mistake::DarkRegionsAreIgnored),
             is_alone: false,
@@ -87,6 +88,7 @@ impl World {
         let clocks = self.clocks(node);
         let mut present = self.nodes[node].present(&self.stored, clocks);
         if self.mistake == Some(Mistake::WaitsStay) {
+            present.policies = self.stored.policies.clone();
             present.expiry.policies = self.stored.policies.clone();
         }
         present
@@ -116,9 +118,9 @@ impl World {
     }
 
     fn active_projects(&mut self, node: usize) -> Vec<String> {
-        let Present { expiry, time, .. } = self.present(node);
+        let Present { policies, time, .. } = self.present(node);
         let is_active = |from: Option<u64>| from.zip(time).is_some_and(|(from, time)| from <= time);
-        expiry.policies.0.into_iter().filter(|it| is_active(it.1["Message"].from)).map(|it| it.0).collect()
+        policies.0.into_iter().filter(|it| is_active(it.1["Message"].from)).map(|it| it.0).collect()
     }
 }
 
@@ -250,4 +252,32 @@ fn a_leap_to_the_date_needs_all_clocks_to_agree_and_shortens_no_wait() {
         assert_eq!(world.run(0), -1);
         assert!(!world.active_projects(0).contains(&"shop".into()));
     }
+}
+
+/// All clocks were a day fast at the first policy. Returns by how many seconds expiry leads once so many have been put right.
+fn lead_after_putting_right(clocks: usize) -> i64 {
+    let mut world = World { errors: [DAY; 5], ..World::new() };
+    world.order(0, &set("mail", true)).unwrap();
+    world.errors[..clocks].fill(0);
+    world.run(10)
+}
+
+#[test]
+fn two_clocks_that_are_put_right_end_the_lead_that_all_have_had() {
+    assert_eq!([2, 3, 4, 5].map(lead_after_putting_right), [0; 4]);
+}
+
+#[test]
+#[should_panic(expected = "known issue 10806:")]
+fn known_issue_10806_one_clock_that_is_put_right_ends_the_lead_that_all_have_had() {
+    assert!(lead_after_putting_right(1) <= 0, "known issue 10806: it passes for a slow clock");
+}
+
+#[test]
+fn a_wait_takes_an_hour_although_the_date_is_far_behind_the_anchor() {
+    let mut world = World::with_a_policy();
+    world.errors[..3].fill(-YEAR);
+    world.order(0, &set("shop", false)).unwrap();
+    let actives = [59, 1].map(|minutes| (world.run(minutes), world.active_projects(0).len()).1);
+    assert_eq!(actives, [1, 2]);
 }

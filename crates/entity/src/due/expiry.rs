@@ -66,10 +66,7 @@ impl Policy {
     pub fn check(&self, kind: &str) -> Result<(), Invalid> {
         for (what, name) in [("a policy's kind", kind), ("a policy's property", &self.property)] {
             check_name(what, name)?;
-            require!(
-                !(name.starts_with("__") && name.ends_with("__")),
-                "{what} cannot be the reserved name {name}"
-            );
+            require!(!crate::is_reserved(name.as_bytes()), "{what} cannot be the reserved name {name}");
         }
         require!(
             WITHIN.contains(&self.within),

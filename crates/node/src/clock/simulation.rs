@@ -141,7 +141,7 @@ fn check_reads(offsets: &Offsets, written: &[(u64, u64)], time: u64) -> Result<(
     let present = offsets.stamp(time);
     let is_missed = |&&(acknowledged, version): &&(u64, u64)| {
         let read = offsets.version_at(acknowledged + SECOND, present);
-        read < version && !offsets.may_lack_earlier_writes(read)
+        read < version && !offsets.precedes_a_correction(read)
     };
     written.iter().find(is_missed).map_or(Ok(()), |it| Err(format!("a read lacks the write {it:?}")))
 }

@@ -140,7 +140,7 @@ impl Membership {
 
     async fn plan_round(&self, map: &ClusterMap, clocks: Clocks, may_tidy: bool) -> Result<Round, Error> {
         let (me, regions) = (self.node.id, map.quorum().count());
-        let Present { expiry, time, overdue } = self.present_of(&map.expiry(), clocks);
+        let Present { policies, time, overdue, .. } = self.present_of(&map.expiry(), clocks);
         // Nodes wait for different times, so that one does it.
         let patience = (me.region.index() as u64 * 10 + u64::from(me.number % 10)) * SECOND;
         if overdue.is_some_and(|it| it >= patience) {
@@ -164,7 +164,7 @@ impl Membership {
         let mut shards =
             Vec::from_iter(own.map(|it| (((me.region.index() + usize::from(it.0)) % regions) as u64, it)));
         shards.sort_unstable();
-        Ok(Round { shards, lists, policies: expiry.policies })
+        Ok(Round { shards, lists, policies })
     }
 
     /// A salvage of the map's shard pauses the policies once the map has noted it. Until then, there are none.
@@ -199,12 +199,12 @@ impl Membership {
         let view = tokio::time::timeout_at(deadline.into(), confirming).await.map_err(unavailable)?;
         let view = view.map_err(|why| unavailable(format!("group {group} cannot be read: {why:?}")))?;
         let (expiry, _) = self.mandate(mandate).await?;
-        let Some(Present { expiry: found_by, time: Some(now), .. }) = self.present(&expiry) else {
+        let Some(Present { policies: found_by, time: Some(now), .. }) = self.present(&expiry) else {
             return Ok(());
         };
         let look = Look { group, now, rank: 0 };
         let view = view.reaching(quorate_storage::Reach::Sweep);
-        for deletes in in_background(move || look.expired(&view, &found_by.policies)).await?.commits {
+        for deletes in in_background(move || look.expired(&view, &found_by)).await?.commits {
             let ((current, deadline), count) = (self.mandate(mandate).await?, deletes.len());
             if current.policies != expiry.policies {
                 break;

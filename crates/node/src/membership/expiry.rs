@@ -32,8 +32,8 @@ impl Membership {
     /// The policies, by a current read.
     pub async fn expiry(&self, deadline: Instant) -> Result<ExpiryStatus, Error> {
         let (stored, clocks) = (self.current_map(deadline).await?.expiry(), self.clocks(deadline).await?);
-        let Present { expiry, time, .. } = self.present_of(&stored, clocks);
-        Ok(ExpiryStatus { time, date: clocks.date, policies: expiry.policies })
+        let Present { policies, time, .. } = self.present_of(&stored, clocks);
+        Ok(ExpiryStatus { time, date: clocks.date, policies })
     }
 
     /// The section as it stands while the clocks show this.

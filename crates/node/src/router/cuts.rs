@@ -77,11 +77,9 @@ impl Router {
     }
 
     /// The time from which a `read_time`'s age counts. After a long stop the floors lag, and replies can name no later time.
-    /// They lag after a rise of the offset too, but a time from before that can lack what was written under the wrong date.
     pub fn age_counts_from(&self, now: u64) -> u64 {
         let lags = |&floor: &u64| floor > UNWRITTEN && floor.saturating_add(MAX_AHEAD_MICROS) < now;
-        let lagging = Some(self.worker().lowest_floor()).filter(|it| self.keeps_times_closed() && lags(it));
-        lagging.map_or(now, |floor| floor.max(self.offsets().risen_at()).min(now))
+        Some(self.worker().lowest_floor()).filter(|it| self.keeps_times_closed() && lags(it)).unwrap_or(now)
     }
 
     /// Whether a client will soon be let read at this time. Only the clock counts, or clients could raise the floors without end.

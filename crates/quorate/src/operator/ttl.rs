@@ -52,7 +52,8 @@ enum Action {
         /// The kind and its property, such as Message.expires. Only a timestamp there counts
         #[arg(value_name = "KIND.PROPERTY")]
         name: String,
-        /// The property, if the first argument is only the kind. That is for names with dots
+        /// The property, if the argument is only the kind. That is for names with dots
+        #[arg(long)]
         property: Option<String>,
         /// How soon after its time an entity is deleted. A longer time takes fewer commits
         #[arg(long, default_value = "24h", value_parser = humantime::parse_duration)]
@@ -152,7 +153,7 @@ pub fn run(args: &Args) -> Result<()> {
                     ensure!(
                         !is_ambiguous || sample.entities > 0,
                         "{name} has several dots, and a sample has no entity of the kind {kind}. Nothing was changed. Give the kind \
-                         and the property as two arguments"
+                         alone, and the property with --property"
                     );
                     sample.judge(kind, property, force)?;
                 }

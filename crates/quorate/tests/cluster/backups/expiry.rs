@@ -108,10 +108,14 @@ async fn a_name_with_dots_gets_the_policy_that_is_meant_or_is_refused() {
     });
     std::fs::write(desk.path().join("entities"), lines.join("\n")).unwrap();
     desk.run("quorate import entities");
-    desk.refuses("quorate ttl set Mail.delivery.expires --force", "as two arguments");
-    desk.refuses("quorate ttl set Post delivery.expires", "in an embedded entity");
-    for name in ["Mail delivery.expires", "com.acme.Note.expires"] {
-        assert!(desk.run(&format!("quorate ttl set {name} --within 10s --now --force")).contains(name));
+    desk.refuses("quorate ttl set Mail.delivery.expires --force", "with --property");
+    desk.refuses("quorate ttl set Mail.expires Post.expires", "unexpected argument");
+    desk.refuses("quorate ttl set Post --property delivery.expires", "in an embedded entity");
+    for name in ["Mail --property delivery.expires", "com.acme.Note.expires"] {
+        assert!(
+            desk.run(&format!("quorate ttl set {name} --within 10s --now --force"))
+                .contains(&name.replace("--property ", ""))
+        );
     }
     eventually("they have expired", async || {
         desk.has("demo", ["flat", "dotted", "embedded"]) == Some([0, 0, 1])

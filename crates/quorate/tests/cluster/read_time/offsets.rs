@@ -210,22 +210,27 @@ async fn an_export_keeps_its_state_when_its_time_comes_again() {
 async fn a_time_from_before_a_rise_is_refused_and_replies_name_later_ones() {
     let (rig, clock) = ahead_by("+1d").await;
     let east = rig.client(UsEast);
-    insist(async || east.commit(None, vec![set("Ahead", 1, 100)]).await).await;
+    let written = insist(async || east.commit(None, vec![set("Ahead", 1, 100)]).await).await;
+    let wrong = SystemTime::try_from(written.mutation_results[0].update_time.unwrap()).unwrap();
     let moment = SystemTime::now();
     clock.set("+0");
     follow_clocks(&east).await;
 
     let refuses = |said: &str| said.contains("put right") && said.contains("Use a later time");
-    eventually("a lookup is refused", async || {
-        match sum(&east, ConsistencyType::ReadTime(moment.into()), "Ahead", [1]).await {
+    let read =
+        async |time: SystemTime| sum(&east, ConsistencyType::ReadTime(time.into()), "Ahead", [1]).await;
+    assert_eq!(insist(async || read(wrong).await).await, 100);
+    // Another node may have named the second, if its clock has made the same error again.
+    for time in [moment, wrong + Duration::from_secs(30)] {
+        eventually("a lookup is refused", async || match read(time).await {
             Ok(found) => panic!("it has found {found}"),
             Err(refusal) => refuses(refusal.message()),
-        }
-    })
-    .await;
-    let export =
-        rig.try_command(&format!("export --project test --time {}", humantime::format_rfc3339(moment)));
-    assert!(!export.status.success() && refuses(&String::from_utf8_lossy(&export.stderr)), "{export:?}");
+        })
+        .await;
+        let export =
+            rig.try_command(&format!("export --project test --time {}", humantime::format_rfc3339(time)));
+        assert!(!export.status.success() && refuses(&String::from_utf8_lossy(&export.stderr)), "{export:?}");
+    }
     eventually("a quiet group's reply names a time after the correction", async || {
         let reply = east.batch(1, Default::default()).await;
         reply.is_ok_and(|it| it.read_time.is_some_and(|it| SystemTime::try_from(it).unwrap() > moment))
