@@ -16,3 +16,10 @@ This entry used to say that no fix keeps the scans of a busy project working. Th
 
 **What is left, and why.** A lookup by Node, Ruby, ndb or a generated client is checked only at the port that gave its first reply. Its next request is, byte for byte, a new lookup of those keys, which another port must answer with the present state.
 We looked at two more ways, and built neither. The port could read the deferred keys at the first request, as for [bug 5640](bug-5640-rubys-third-request-of-a-lookup-leaves-its-transaction.md), but the transaction that tears the lookup comes after that. Or it could refuse every lookup of several groups that takes two replies, which ends the bug together with all such lookups that are right today.
+
+**A second attempt** has closed two more ways.
+
+- Node's library drops unknown fields, but asks again for any key that a reply defers, and shows none to its program. So its note travels as the name of one more key. The test is `keys_that_carry_their_note_show_a_transfer_to_another_node`.
+- A gateway and `quorate serve` write the notes that they remember to their commit list, up to 8 MiB a minute. The test is `a_note_outlasts_a_crash_of_a_port_that_has_a_commit_list`.
+
+The further key does not suit the others. ndb looks each deferred key up among its own, and Ruby, PHP and the bare API show the keys to their programs. Python's library on a plain channel cannot be told from its generated client, which does too. For those, a lookup that continues at another port is still unchecked. The test that is expected to fail now has Ruby's header.

@@ -10,4 +10,4 @@
 
 **The test** is `a_snapshot_get_of_a_deferred_key_is_not_shown_an_earlier_state`.
 
-**The cost.** A large `EVENTUAL` lookup from Node, ndb, Ruby or the bare API is refused if a transaction crosses it.
+**The cost.** A large `EVENTUAL` lookup from ndb, Ruby or the bare API is refused if a transaction crosses it.

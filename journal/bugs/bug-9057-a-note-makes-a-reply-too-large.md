@@ -10,4 +10,4 @@
 
 **The test** is `a_full_reply_has_room_for_its_note`.
 
-**The cost.** A reply has 36 bytes less for each group.
+**The cost.** A reply has 48 bytes less for each group.

@@ -6,7 +6,7 @@
 
 **The cause.** Gateways and nodes recorded the transaction as rolled back before they checked its reads.
 
-**The fix.** They record it as `Unconfirmed`, and change that only if the check succeeds. Java and ndb get `FAILED_PRECONDITION`, which they do not repeat.
+**The fix.** They record it as `Unconfirmed`, and change that only if the check succeeds. Java and ndb get `FAILED_PRECONDITION`, which they do not repeat. The same mistake let a `Rollback` succeed after its transaction had expired, so the table now remembers that such reads were never checked.
 
 **The test** is `a_token_or_a_gateway_gets_provisional_reads_only_by_asking`. It used to expect that the second `Rollback` succeeds.
 

@@ -51,6 +51,7 @@ async fn serve(options: Options, stop: impl Future<Output = ()>) -> Result<()> {
     traced::name_gateway(options.region.as_deref(), address);
     let list = List::open(&options.list_for(address)?)?;
     let calls = Calls::new(list.clone(), options.provisional_reads);
+    quorate_port::keep_notes_with(&calls.copies);
     let gateway = Rc::new(Gateway::new(calls.into(), Cluster::new(dialer, &options, list)));
     let threads = Threads::begin(gateway.clone());
     tracing::info!(%address, "serving");

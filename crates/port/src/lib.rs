@@ -69,6 +69,7 @@ use limits::MAX_CONNECTIONS;
 pub use limits::{HANDSHAKE, MAX_HEADER_BYTES};
 pub use listener::Listener;
 pub use rest::{PREFIX as API_PREFIX, PROTOBUF, RpcStatus};
+pub use sequels::keep_notes_with;
 
 /// The first byte of a TLS handshake.
 pub const TLS_OPENING: u8 = 0x16;

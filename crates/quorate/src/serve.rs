@@ -94,6 +94,7 @@ pub fn run(args: Args) -> Result<()> {
 pub fn watch_for_copies(config: &Config) -> Result<Arc<Copies>> {
     let path = (!config.is_in_memory()).then(|| config.data.join(COMMIT_LIST));
     let copies = Copies::new(ListFile::of_a_single_node(path.as_deref())?, Suspects::Unread);
+    quorate_port::keep_notes_with(&copies);
     let ticking = copies.clone();
     // A tick that had to wait for other work would pass for a pause of the process.
     std::thread::Builder::new().name("commit-list".into()).spawn(move || {

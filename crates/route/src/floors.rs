@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use quorate_protocol::{GroupId, NodeId, Shard, Slot};
+use quorate_protocol::{GroupId, NodeId, Shard, Slot, Tenant};
 use quorate_transport::uptime;
 
 use crate::{AttemptError, Consistency, Holders, ReadRequest, ReadResult, Replicas, Router, Showings};
@@ -19,6 +19,9 @@ type Uptime = quorate_protocol::Instant;
 
 /// A floor is kept until at least so many other groups have been read in the same way. All floors then take under 16 MiB.
 const GROUPS: usize = 100_000;
+
+/// A project's record of its queries takes up to a few megabytes.
+const PROJECTS: usize = 16;
 
 /// The floors of a node, which all its workers share.
 pub struct Floors {
@@ -32,8 +35,9 @@ struct State {
     /// likely to be behind. So it is kept apart, where ordinary reads do not push it out. Each has a newer and an older part.
     by_source: [[Generation; 2]; 2],
     forgotten: LastShown,
-    /// The same for queries without an ancestor, which show every group, and name no slots.
-    swept: LastShown,
+    /// The same for queries without an ancestor, which show every group, and name no slots. They show only their own project's groups, so each
+    /// project has a record. Those beyond [`PROJECTS`] share the one under `None`.
+    swept: BTreeMap<Option<Tenant>, LastShown>,
     /// Whether the replicas that have answered were their shards' holders.
     holders: Showings<Option<Holders>>,
 }
@@ -56,6 +60,10 @@ fn note(shown: &mut LastShown, shard: Shard, node: NodeId, at: Uptime) {
 }
 
 impl State {
+    fn swept(&self, tenant: Tenant) -> impl Iterator<Item = &LastShown> {
+        self.swept.get(&Some(tenant)).or(self.swept.get(&None)).into_iter()
+    }
+
     fn get(&self, group: GroupId) -> Option<Slot> {
         self.by_source.as_flattened().iter().filter_map(|it| it.floors.get(&group).copied()).max()
     }
@@ -71,26 +79,36 @@ impl Floors {
         Floors { me, state: Mutex::default() }
     }
 
-    fn get(&self, (shard, group): (Shard, GroupId), node: NodeId, now: Uptime) -> Floor {
+    fn get(&self, tenant: Tenant, (shard, group): (Shard, GroupId), node: NodeId, now: Uptime) -> Floor {
         let state = self.state.lock();
         let slot = state.get(group);
-        let records = [&state.swept].into_iter().chain(slot.is_none().then_some(&state.forgotten));
+        let records = state.swept(tenant).chain(slot.is_none().then_some(&state.forgotten));
         (slot.unwrap_or_default(), self.max_lag(records, shard, node, now))
     }
 
     /// The [`ReadRequest::max_lag`] for a read of all groups of these shards at that node.
-    pub fn max_lag_of_all(&self, shards: &[Shard], node: NodeId, now: Uptime) -> Option<Duration> {
+    pub fn max_lag_of_all(
+        &self,
+        tenant: Tenant,
+        shards: &[Shard],
+        node: NodeId,
+        now: Uptime,
+    ) -> Option<Duration> {
         let of_shard = |&shard| {
             let state = self.state.lock();
             let kept = state.by_source.as_flattened().iter().map(|it| &it.shown);
-            self.max_lag(kept.chain([&state.swept, &state.forgotten]), shard, node, now)
+            self.max_lag(kept.chain(state.swept(tenant)).chain([&state.forgotten]), shard, node, now)
         };
         shards.iter().filter_map(of_shard).min()
     }
 
     /// Notes the answer to such a read.
-    pub fn note_all_shown(&self, shards: &[Shard], node: NodeId, now: Uptime) {
-        shards.iter().for_each(|&shard| note(&mut self.state.lock().swept, shard, node, now));
+    pub fn note_all_shown(&self, tenant: Tenant, shards: &[Shard], node: NodeId, now: Uptime) {
+        for &shard in shards {
+            let swept = &mut self.state.lock().swept;
+            let owner = Some(tenant).filter(|&it| swept.len() < PROJECTS || swept.contains_key(&Some(it)));
+            note(swept.entry(owner).or_default(), shard, node, now);
+        }
     }
 
     /// The most that a replica may lag, if it is to have all that these records say has been shown.
@@ -162,7 +180,12 @@ impl<R: Replicas> Router<R> {
             // A snapshot read of several groups has read this one again. A time may lie within a slot, so none can be named.
             _ if request.read.may_lag() => {
                 let answer = Box::pin(self.read_at(node, request, is_overflow, deadline)).await?;
-                self.floors.note_all_shown(&[self.replicas.shard_of(request.group)], node, uptime());
+                self.floors.note_all_shown(
+                    request.read.tenant(),
+                    &[self.replicas.shard_of(request.group)],
+                    node,
+                    uptime(),
+                );
                 Ok(answer)
             }
             _ => self.read_at(node, request, is_overflow, deadline).await,
@@ -177,7 +200,7 @@ impl<R: Replicas> Router<R> {
         deadline: Instant,
     ) -> Result<ReadResult, AttemptError> {
         let group = (self.replicas.shard_of(request.group), request.group);
-        let (floor, ours) = self.floors.get(group, node, uptime());
+        let (floor, ours) = self.floors.get(request.read.tenant(), group, node, uptime());
         let gateways = request.lag_limit.as_ref().map(|it| it.at(node, group.0, self.replicas.directory()));
         let request = match ours.into_iter().chain(gateways).min() {
             None => request,
@@ -226,6 +249,8 @@ mod tests {
 
     use super::*;
 
+    const MAIL: Tenant = Tenant(1);
+
     fn group(number: usize) -> (Shard, GroupId) {
         (Shard(0), GroupId((number as u128).to_le_bytes()))
     }
@@ -252,7 +277,7 @@ mod tests {
     #[test]
     fn a_floor_outlasts_many_other_groups_and_any_number_that_the_own_region_answers() {
         for floors in [after(node(1, 0), GROUPS, node(1, 0)), after(node(1, 0), 3 * GROUPS, node(0, 0))] {
-            assert_eq!(floors.get(group(0), node(0, 0), at(30)), (Slot(7), None));
+            assert_eq!(floors.get(MAIL, group(0), node(0, 0), at(30)), (Slot(7), None));
         }
     }
 
@@ -261,10 +286,10 @@ mod tests {
         let floors = Floors::new(node(0, 0));
         for (slot, region, floor) in [(5, 0, 5), (3, 0, 5), (4, 1, 5), (6, 1, 6), (7, 0, 7)] {
             floors.raise(group(0), Slot(slot), node(region, 0), at(10));
-            assert_eq!(floors.get(group(0), node(0, 0), at(10)), (Slot(floor), None));
+            assert_eq!(floors.get(MAIL, group(0), node(0, 0), at(10)), (Slot(floor), None));
         }
         (1..=2 * GROUPS).for_each(|number| floors.raise(group(number), Slot(1), node(0, 0), at(10)));
-        assert_eq!(floors.get(group(0), node(1, 0), at(10)), (Slot(0), Some(Duration::ZERO)));
+        assert_eq!(floors.get(MAIL, group(0), node(1, 0), at(10)), (Slot(0), Some(Duration::ZERO)));
     }
 
     /// Bug 2321.
@@ -273,9 +298,19 @@ mod tests {
         let (me, abroad, shards) = (node(0, 0), node(1, 0), &[Shard(1), Shard(0)]);
         let (floors, since) = (Floors::new(me), Some(Duration::from_secs(9)));
         floors.raise(group(0), Slot(7), me, at(10));
-        assert_eq!([me, abroad].map(|node| floors.max_lag_of_all(shards, node, at(20))), [None, since]);
-        floors.note_all_shown(shards, abroad, at(20));
-        assert_eq!(floors.get(group(0), me, at(30)), (Slot(7), since));
+        assert_eq!([me, abroad].map(|node| floors.max_lag_of_all(MAIL, shards, node, at(20))), [None, since]);
+        floors.note_all_shown(MAIL, shards, abroad, at(20));
+        assert_eq!(floors.get(MAIL, group(0), me, at(30)), (Slot(7), since));
+    }
+
+    #[test]
+    fn a_read_of_all_groups_bounds_the_lag_only_in_its_own_project() {
+        let (floors, projects) = (Floors::new(node(0, 0)), (1..=2 * PROJECTS as u64).map(Tenant));
+        let is_bounded = |tenant| floors.get(tenant, group(0), node(0, 0), at(30)).1.is_some();
+        floors.note_all_shown(MAIL, &[Shard(0)], node(1, 0), at(20));
+        assert!(is_bounded(MAIL) && !is_bounded(Tenant(2)));
+        projects.clone().for_each(|it| floors.note_all_shown(it, &[Shard(0)], node(1, 0), at(20)));
+        assert!(projects.into_iter().all(is_bounded));
     }
 
     /// Bug 827.
@@ -284,7 +319,7 @@ mod tests {
         let nodes @ [me, neighbour, abroad] = [node(0, 0), node(0, 1), node(1, 0)];
         let asked = |source| {
             let floors = after(source, GROUPS + 1, source);
-            nodes.map(|node| floors.get(group(0), node, at(30)))
+            nodes.map(|node| floors.get(MAIL, group(0), node, at(30)))
         };
         let [since, ever] = [Duration::from_secs(18), Duration::MAX].map(|lag| (Slot(0), Some(lag)));
         assert_eq!(asked(me), [(Slot(0), None), since, since]);

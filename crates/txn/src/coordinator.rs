@@ -360,7 +360,11 @@ impl Coordinator {
                 return call.send(To::Group(Some(group)), Step::Plain);
             }
             (Standing::Foreign, _) => return call.send(To::Group(None), Step::Plain),
-            (_, Ask::Rollback) if status == Some(TxnStatus::Unconfirmed) => Ending::RolledBackUnconfirmed,
+            (_, Ask::Rollback)
+                if status == Some(TxnStatus::Unconfirmed) || self.table.has_lapsed(handle.id) =>
+            {
+                Ending::RolledBackUnconfirmed
+            }
             (Standing::Unsent { .. }, Ask::Rollback) => Ending::RolledBack,
             (Standing::Unsent { is_rolled_back: true }, _) => Ending::AfterRollback,
             (Standing::Unsent { .. }, _) => Ending::Aborted,
@@ -451,7 +455,10 @@ impl Coordinator {
         if heard.fate == Fate::NoHome {
             call.unwanted = self.table.close(call.handle.id, TxnStatus::Abandoned).and_then(|open| open.held);
         }
-        let open = self.table.touch(call.handle.id, now);
+        let mut open = self.table.touch(call.handle.id, now);
+        if let Some((open, home)) = open.as_mut().zip(heard.home) {
+            open.is_provisional |= home.ticket.is_provisional && !call.handle.read_only;
+        }
         if open.is_some_and(|open| heard.home.is_none_or(|home| *open.held.get_or_insert(home) == home)) {
             return Next::End(Ending::AsHeard);
         }

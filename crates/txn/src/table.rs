@@ -81,6 +81,9 @@ pub enum TxnStatus {
     Unconfirmed,
 }
 
+/// What is kept in place of [`TxnStatus::Abandoned`] if provisional reads were never checked. No status is doubled to it.
+const LAPSED: u8 = 0x66;
+
 impl TxnStatus {
     fn doubled(self) -> u8 {
         self as u8 * 0x11
@@ -148,7 +151,7 @@ impl<H: Default> Table<H> {
         theirs.sort_unstable_by_key(|&(used, _)| used);
         let mut freed = 0;
         for (_, id) in theirs {
-            let open = self.close(id, TxnStatus::Abandoned).expect("it was just seen to be open");
+            let open = self.abandon(id).expect("it was just seen to be open");
             freed += resource.held_by(&open);
             self.loose.extend(open.group.map(|_| open.held));
             if freed > held / 8 {
@@ -203,6 +206,24 @@ impl<H: Default> Table<H> {
         Some(open)
     }
 
+    /// Ends a transaction behind its client's back.
+    fn abandon(&mut self, id: TxnId) -> Option<Open<H>> {
+        let open = self.close(id, TxnStatus::Abandoned)?;
+        if open.is_provisional && open.group.is_some() && !open.is_checked() {
+            self.newer_statuses.insert(id, LAPSED);
+        }
+        Some(open)
+    }
+
+    /// Whether a transaction has expired or has given way, with provisional reads that nobody has checked.
+    pub fn has_lapsed(&self, id: TxnId) -> bool {
+        self.kept(id) == Some(LAPSED)
+    }
+
+    fn kept(&self, id: TxnId) -> Option<u8> {
+        self.newer_statuses.get(&id).or_else(|| self.older_statuses.get(&id)).copied()
+    }
+
     /// Remembers how a transaction has ended.
     pub fn record(&mut self, id: TxnId, status: TxnStatus) {
         if self.newer_statuses.len() >= MIN_STATUSES {
@@ -215,7 +236,7 @@ impl<H: Default> Table<H> {
     /// How a transaction has ended, if that is remembered.
     pub fn status(&self, id: TxnId) -> Option<TxnStatus> {
         use TxnStatus::{Abandoned, Committed, Refused, RolledBack, Sent, Unconfirmed};
-        let &kept = self.newer_statuses.get(&id).or_else(|| self.older_statuses.get(&id))?;
+        let kept = self.kept(id).map(|it| if it == LAPSED { Abandoned.doubled() } else { it })?;
         [Sent, Committed, Refused, Abandoned, RolledBack, Unconfirmed]
             .into_iter()
             .find(|status| status.doubled() == kept)
@@ -227,7 +248,7 @@ impl<H: Default> Table<H> {
         let over: Vec<TxnId> =
             self.open.iter().filter(|(_, open)| is_over(open)).map(|(&id, _)| id).collect();
         let mut loose = mem::take(&mut self.loose);
-        loose.extend(over.into_iter().filter_map(|id| Some(self.close(id, TxnStatus::Abandoned)?.held)));
+        loose.extend(over.into_iter().filter_map(|id| Some(self.abandon(id)?.held)));
         loose
     }
 }
@@ -270,6 +291,18 @@ mod tests {
         }
         assert_eq!(table.status(id(MIN_STATUSES - 1)), None);
         assert_eq!(table.status(id(MIN_STATUSES)), Some(TxnStatus::Committed));
+    }
+
+    #[test]
+    fn a_transaction_that_expires_with_provisional_reads_has_lapsed() {
+        let mut table = Table::new(1);
+        for (number, is_provisional, has_read) in [(0, true, true), (1, true, false), (2, false, true)] {
+            let open = table.begin(id(number), Tenant(1), Instant(0));
+            (open.is_provisional, open.group) = (is_provisional, has_read.then_some(GroupId([1; 16])));
+        }
+        table.expire(Instant(IDLE + 1));
+        assert_eq!([0, 1, 2].map(|it| table.has_lapsed(id(it))), [true, false, false]);
+        assert_eq!(table.status(id(0)), Some(TxnStatus::Abandoned));
     }
 
     /// Bug 821.

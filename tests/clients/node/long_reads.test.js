@@ -33,3 +33,10 @@ test("a long query shows one state", () => showsOneState(2500, "", (parent) => c
 test("so does one with a limit", () => showsOneState(2500, "", (parent) => client.runQuery(messages(parent).limit(2500))));
 
 test("a large lookup shows one state", () => showsOneState(5, Buffer.alloc(750_000), (_, keys) => client.get(keys)));
+
+test("a large lookup of several groups returns its note, and shows the program only its entities", async () => {
+  const keys = [1, 2, 3, 4, 5, 6].map((number) => client.key(["Album", `${process.pid}-${number}`]));
+  for (const key of keys) await client.save({ key, data: { cover: Buffer.alloc(900_000) }, excludeFromIndexes: ["cover"] });
+  const [albums] = await client.get(keys);
+  assert.deepEqual(albums.map((it) => it[client.KEY].name).sort(), keys.map((it) => it.name));
+});

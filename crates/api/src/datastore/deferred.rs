@@ -104,7 +104,8 @@ impl Call<'_> {
     pub(super) fn room_for_note(&self, groups: usize, how: Consistency) -> usize {
         let may_have_one = groups > 1 && !matches!(how, Consistency::At(_)) && self.knows_shared_commits();
         let earlier = self.notes.iter().map(Bytes::len).sum::<usize>().min(MAX_NOTED_GROUPS * NOTED_BYTES);
-        if may_have_one { earlier + groups * NOTED_BYTES } else { 0 }
+        // A port may pass it on in base 64.
+        if may_have_one { (earlier + groups * NOTED_BYTES) * 4 / 3 } else { 0 }
     }
 
     fn knows_shared_commits(&self) -> bool {

@@ -108,6 +108,9 @@ impl Call<'_> {
         } else if handle.read_only {
             return Ok(pb::RollbackResponse {});
         }
+        if self.transactions.borrow().has_lapsed(handle.id) {
+            return Err(errors::reads_unconfirmed());
+        }
         let was_told = self.status(handle) == Some(TxnStatus::Committed);
         match self.fate(handle, Patience::ToTheDeadline).await? {
             TxnStatus::Refused | TxnStatus::Abandoned | TxnStatus::RolledBack => Ok(pb::RollbackResponse {}),

@@ -296,7 +296,7 @@ impl<'a> Gather<'a> {
             Shards::Named(shards) if self.may_lag => self
                 .router
                 .floors
-                .max_lag_of_all(shards, node, uptime())
+                .max_lag_of_all(self.query.tenant(), shards, node, uptime())
                 .into_iter()
                 .chain(shards.iter().filter_map(|&it| Some(self.max_lag?.at(node, it, &peers.directory))))
                 .min(),
@@ -341,7 +341,7 @@ impl<'a> Gather<'a> {
                 self.permits.push(permit.map_err(|why| self.router.refusal(why))?);
             }
             if self.may_lag {
-                self.router.floors.note_all_shown(shards, node, uptime());
+                self.router.floors.note_all_shown(self.query.tenant(), shards, node, uptime());
                 shards.iter().for_each(|&shard| self.router.note_source(shard, node));
             }
             self.period = self.period.and(period);

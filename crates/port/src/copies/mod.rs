@@ -66,6 +66,14 @@ impl Copies {
         act(echoes, &mut **list, uptime())
     }
 
+    /// Lends the list for other records that should outlast the process.
+    pub(crate) fn with_list<T>(
+        &self,
+        act: impl FnOnce(&mut dyn CommitList, quorate_protocol::Instant) -> T,
+    ) -> T {
+        self.with_echoes(|_, list, now| act(list, now))
+    }
+
     /// Whether this caller's commit, whose mutations have the hash `content`, may be a copy.
     pub fn expects(&self, content: [u8; 16], caller: &Caller) -> bool {
         self.with_echoes(|echoes, list, now| may_be_a_copy(echoes, list, content, caller, now))

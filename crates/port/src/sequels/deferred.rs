@@ -1,16 +1,16 @@
 //! Which lookup asks for the keys that an earlier one has deferred.
 //!
-//! Some libraries send the keys back with any field that they do not know. Their last deferred key *carries* the node's note of what the
-//! earlier replies have shown, which then reaches any port, however late, and proves that the request is a sequel.
+//! The deferred keys of some libraries *carry* the node's note of what the earlier replies have shown.
+//! That then reaches any port, however late, and proves that the request is a sequel.
 //!
 //! The others send nothing but those keys, in their order. So the port also *remembers* the note, and adds it to any lookup of just those
 //! keys. That is a guess, so a node may refuse the lookup for it, but never shows another state.
 
-use std::hash::{BuildHasher, Hash, Hasher, RandomState};
-use std::ops::Range;
-use std::sync::LazyLock;
+use std::collections::HashMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -23,9 +23,12 @@ use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
 use quorate_entity::{Scope, pb, put_bytes};
 use tonic::{Code, Status};
 
+use super::carried::{Carrier, last_note};
 use super::database_of;
-use super::notes::{Notes, Rival};
+use super::notes::{MAX_SPENT, Note, Notes, Rival};
+use super::saved::Saved;
 use super::variants::{Deferring, Variant};
+use crate::Copies;
 
 /// The number of `keys` in a lookup, and of `deferred` in its reply.
 pub(super) const KEYS_FIELD: u32 = 3;
@@ -35,8 +38,8 @@ const PARTITION_FIELD: u32 = 1;
 const PATH_FIELD: u32 = 2;
 const NAMESPACE_FIELD: u32 = 4;
 
-/// gRPC's clients take replies of 4 MiB, and a key that carries a note has a longer header.
-const MAX_CARRYING_REPLY: usize = (4 << 20) - 8;
+/// gRPC's clients take no larger reply.
+const MAX_REPLY: usize = 4 << 20;
 
 /// A sequel may come on another connection, and so on another thread.
 static AWAITED: LazyLock<Awaited> = LazyLock::new(Awaited::default);
@@ -47,10 +50,16 @@ struct Awaited {
     notes: Mutex<Notes>,
     /// While there is none, a lookup needs neither a hash nor the lock.
     has_any: AtomicBool,
-    hasher: RandomState,
+    saved: Mutex<Option<(Arc<Copies>, Saved)>>,
 }
 
 impl Awaited {
+    fn save(&self, keys: u64, note: &Note) {
+        if let Some((copies, saved)) = &mut *self.saved.lock() {
+            copies.with_list(|list, now| saved.add(list, keys, note, now));
+        }
+    }
+
     fn change<T>(&self, change: impl FnOnce(&mut Notes) -> T) -> T {
         let mut notes = self.notes.lock();
         let result = change(&mut notes);
@@ -59,11 +68,24 @@ impl Awaited {
     }
 }
 
+/// Takes over the notes that earlier processes have saved in this port's commit list, and saves new ones there.
+pub fn keep_notes_with(copies: &Arc<Copies>) {
+    let (saved, earlier) = copies.with_list(|list, now| Saved::open(list, now));
+    let mut counts = HashMap::<_, usize>::new();
+    for (list, note) in earlier {
+        // Most have been answered, which the list does not say.
+        if *counts.entry((list, note.states)).and_modify(|it| *it += 1).or_default() < MAX_SPENT {
+            AWAITED.change(|all| all.add(list, note, Instant::now()));
+        }
+    }
+    *AWAITED.saved.lock() = Some((copies.clone(), saved));
+}
+
 /// A lookup on its way through the port.
 pub struct Lookup {
     library: Library,
-    /// Whether its keys can carry a note.
-    carries: bool,
+    /// How its keys can carry a note.
+    carrier: Option<Carrier>,
     request: Bytes,
     /// Its list of keys, and whether those have carried its note, if it has been given any.
     sequel: Option<(u64, bool)>,
@@ -78,9 +100,9 @@ impl Lookup {
         {
             return Err(quorate_call::errors::foreign_field());
         }
-        let carries = conduct.returns_keys_whole;
-        let carried = carries.then(|| take_carried_note(request)).flatten();
-        let mut lookup = Lookup { library, carries, request: request.clone(), sequel: None };
+        let carrier = Carrier::of(library, conduct);
+        let carried = carrier.and_then(|it| it.take(request));
+        let mut lookup = Lookup { library, carrier, request: request.clone(), sequel: None };
         let has_carried_note = carried.is_some();
         let may_be_a_sequel = has_carried_note || AWAITED.has_any.load(Relaxed);
         if let Some(list) =
@@ -114,16 +136,19 @@ impl Lookup {
         let scope = Scope::new(project, database).map_err(|_| unreadable())?;
         let deferring =
             Deferring::new(&reply.bytes()[..size - length], note, scope).ok_or_else(unreadable)?;
-        let variant = self.remember(&deferring).ok_or_else(unreadable)?;
-        let mut carried = Vec::new();
-        if self.carries && size <= MAX_CARRYING_REPLY {
-            put_bytes(&mut carried, NOTE_FIELD, &[&variant.note.content]);
-        }
-        Ok(Message::build(size + 8, |out| deferring.write(&variant, &carried, out)))
+        let (list, variant) = self.remember(&deferring).ok_or_else(unreadable)?;
+        let reply = Message::build(size, |out| deferring.write(&variant, out));
+        Ok(match self.carrier.map(|it| it.add(reply.bytes(), &variant.note.content)) {
+            Some(carrying) if carrying.len() <= MAX_REPLY => Message::copied(&carrying),
+            _ => {
+                AWAITED.save(list, &variant.note);
+                reply
+            }
+        })
     }
 
     /// Chooses a form of the reply whose deferred keys no other lookup may ask for, as far as there is one, and remembers its note.
-    fn remember<'a>(&self, reply: &Deferring<'a>) -> Option<Variant<'a>> {
+    fn remember<'a>(&self, reply: &Deferring<'a>) -> Option<(u64, Variant<'a>)> {
         let mut taken = Vec::new();
         for variant in reply.variants() {
             let list = self.list_of(variant.deferred.iter().copied())?;
@@ -132,14 +157,14 @@ impl Lookup {
                     .then(|| all.add(list, variant.note.clone(), Instant::now()))
             };
             if AWAITED.change(add_if_free).is_some() {
-                return Some(variant);
+                return Some((list, variant));
             }
             taken.push((list, variant));
         }
         AWAITED.change(|all| {
             let (list, variant) = taken.into_iter().min_by_key(|(list, it)| all.rival(*list, &it.note))?;
             all.add(list, variant.note.clone(), Instant::now());
-            Some(variant)
+            Some((list, variant))
         })
     }
 
@@ -153,7 +178,7 @@ impl Lookup {
             Some(_) => return None,
             None => false,
         };
-        let mut hasher = AWAITED.hasher.build_hasher();
+        let mut hasher = DefaultHasher::new();
         (self.library as u8, may_lag, database_of(&self.request)).hash(&mut hasher);
         for key in keys {
             let partition = contents_of(key, PARTITION_FIELD).last().unwrap_or_default();
@@ -162,42 +187,4 @@ impl Lookup {
         }
         Some(hasher.finish())
     }
-}
-
-/// The note with which a reply or a key ends, if it does, and the length of that field.
-fn last_note(mut reply: &[u8]) -> Option<(&[u8], usize)> {
-    loop {
-        let left = reply.len();
-        if let (NOTE_FIELD, Some(note)) = next_field(&mut reply)? {
-            return reply.is_empty().then_some((note, left));
-        }
-    }
-}
-
-/// Where the field of a lookup's last key lies, and that key.
-fn last_key(message: &[u8]) -> Option<(Range<usize>, &[u8])> {
-    let (mut rest, mut start, mut last) = (message, 0, None);
-    while let Some((number, content)) = next_field(&mut rest) {
-        let end = message.len() - rest.len();
-        last = content.filter(|_| number == KEYS_FIELD).map(|key| (start..end, key)).or(last);
-        start = end;
-    }
-    last
-}
-
-/// A message with the key of these parts in place of one of its fields.
-fn with_key(message: &[u8], field: Range<usize>, key: &[&[u8]]) -> Vec<u8> {
-    let mut edited = message[..field.start].to_vec();
-    put_bytes(&mut edited, KEYS_FIELD, key);
-    edited.extend_from_slice(&message[field.end..]);
-    edited
-}
-
-/// Takes the note out of a lookup's last key, if that has one.
-fn take_carried_note(request: &mut Bytes) -> Option<Bytes> {
-    let (field, key) = last_key(request)?;
-    let (note, length) = last_note(key)?;
-    let note = request.slice_ref(note);
-    *request = with_key(request, field, &[&key[..key.len() - length]]).into();
-    Some(note)
 }

@@ -2,8 +2,10 @@
 //! the one place that sees all those requests, so it supplies what they do not say of each other.
 
 mod batches;
+mod carried;
 mod deferred;
 mod notes;
+mod saved;
 mod strays;
 mod variants;
 mod whole;
@@ -16,6 +18,7 @@ use quorate_call::{Library, Message, Method};
 use tonic::Status;
 
 use crate::backend::{Backend, Call, PassOf};
+pub use deferred::keep_notes_with;
 
 /// Has the backend answer a call. Every waiting call holds this future, and an `async fn` would keep a second copy of the call in it.
 pub fn call<'a, B: Backend>(

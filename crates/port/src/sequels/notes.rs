@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 
 /// Java asks for the rest only once its program has dealt with the first reply.
-const KEPT_FOR: Duration = Duration::from_secs(60);
+pub const KEPT_FOR: Duration = Duration::from_secs(60);
 /// The answer to a sequel may be lost, and its library then asks again within this time.
 const KEPT_WHEN_SPENT: Duration = Duration::from_secs(10);
 /// A list that is given out again keeps so many spent notes. Each can refuse one new lookup of just those keys.
-const MAX_SPENT: usize = 4;
+pub const MAX_SPENT: usize = 4;
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 /// Beyond this, the oldest notes are dropped.
 const MAX_BYTES: usize = 16 << 20;

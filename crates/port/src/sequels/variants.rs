@@ -72,8 +72,8 @@ impl<'a> Deferring<'a> {
         })
     }
 
-    /// The reply in this form, whose last deferred key ends with `more`.
-    pub fn write(&self, variant: &Variant, more: &[u8], out: &mut Vec<u8>) {
+    /// The reply in this form. Its deferred keys come last.
+    pub fn write(&self, variant: &Variant, out: &mut Vec<u8>) {
         let is_taken_back =
             |result| self.group_and_key(result).is_some_and(|it| variant.taken_back.contains(&it.0));
         let (mut rest, mut start) = (self.reply, 0);
@@ -86,8 +86,6 @@ impl<'a> Deferring<'a> {
                 out.extend_from_slice(field);
             }
         }
-        for (place, key) in variant.deferred.iter().enumerate() {
-            put_bytes(out, KEYS_FIELD, &[key, if place + 1 == variant.deferred.len() { more } else { &[] }]);
-        }
+        variant.deferred.iter().for_each(|key| put_bytes(out, KEYS_FIELD, &[key]));
     }
 }

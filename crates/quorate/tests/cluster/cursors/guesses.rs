@@ -7,7 +7,7 @@ use quorate_entity::{Period, group_of, put_bytes};
 use tempfile::TempDir;
 use tonic::{Code, Result};
 
-use super::libraries::{GO, Library, NODE, entities};
+use super::libraries::{GO, Library, RUBY, entities};
 use super::transfers::{EVENTUAL, account, balances};
 use crate::client::pb::read_options::ConsistencyType;
 use crate::client::{Client, key, pb, put_noise};
@@ -22,7 +22,7 @@ struct Bank {
     server: Server,
     client: Client,
     balances: BTreeMap<i64, i64>,
-    _folder: TempDir,
+    folder: TempDir,
 }
 
 /// A lookup, with what it has been shown and has yet to ask for.
@@ -35,13 +35,17 @@ struct Begun {
 
 impl Bank {
     async fn new() -> Bank {
+        Bank::with(&["--memory"]).await
+    }
+
+    async fn with(flags: &[&str]) -> Bank {
         let folder = TempDir::new().unwrap();
-        let server = Server::start(folder.path(), &["--memory"]);
+        let server = Server::start(folder.path(), flags);
         let (client, balances) = (Client::new(&server.address), (1..=ACCOUNTS).map(|it| (it, 100)).collect());
         for number in 1..=ACCOUNTS {
             client.commit(None, vec![account(number, 100)]).await.unwrap();
         }
-        Bank { server, client, balances, _folder: folder }
+        Bank { server, client, balances, folder }
     }
 
     /// It returns once snapshot reads have shown the transfer, so that an earlier state would go backwards.
@@ -61,7 +65,7 @@ impl Bank {
 
     async fn ask(&self, how: Option<ConsistencyType>, keys: Vec<pb::Key>) -> Result<Begun, Code> {
         let reply =
-            Library(&self.server.address, NODE).lookup(how.clone(), keys).await.map_err(|it| it.code())?;
+            Library(&self.server.address, RUBY).lookup(how.clone(), keys).await.map_err(|it| it.code())?;
         Ok(Begun { how, shown: balances(entities(reply.found)), rest: reply.deferred })
     }
 
@@ -87,7 +91,7 @@ async fn a_snapshot_get_of_a_deferred_key_is_not_shown_an_earlier_state() {
     let begun = bank.begin(EVENTUAL).await;
     bank.transfer(1, ACCOUNTS).await;
     let get = async || bank.ask(EVENTUAL, begun.rest.clone()).await.map(|it| it.shown[&ACCOUNTS]);
-    assert_eq!([get().await, get().await], [Err(Code::FailedPrecondition), Ok(101)]);
+    assert_eq!([get().await, get().await], [Err(Code::Aborted), Ok(101)]);
 }
 
 #[tokio::test]
@@ -96,7 +100,18 @@ async fn a_sequel_whose_answer_is_lost_is_checked_again() {
     let begun = bank.begin(None).await;
     assert_eq!(bank.finish(begun.clone()).await, Ok(500));
     bank.transfer(1, ACCOUNTS).await;
-    assert_eq!(bank.finish(begun).await, Err(Code::FailedPrecondition));
+    assert_eq!(bank.finish(begun).await, Err(Code::Aborted));
+}
+
+#[tokio::test]
+async fn a_note_outlasts_a_crash_of_a_port_that_has_a_commit_list() {
+    let mut bank = Bank::with(&[]).await;
+    let crossed = bank.begin(None).await;
+    bank.transfer(1, ACCOUNTS).await;
+    let calm = bank.begin(None).await;
+    drop(bank.server);
+    bank.server = Server::start(bank.folder.path(), &[]);
+    assert_eq!([bank.finish(crossed).await, bank.finish(calm).await], [Err(Code::Aborted), Ok(500)]);
 }
 
 #[tokio::test]
@@ -107,7 +122,7 @@ async fn an_unfinished_lookup_neither_fails_later_ones_nor_loses_its_own_note() 
     for _ in 0..3 {
         assert_eq!(bank.finish(bank.begin(None).await).await, Ok(500));
     }
-    assert_eq!(bank.finish(slow).await, Err(Code::FailedPrecondition));
+    assert_eq!(bank.finish(slow).await, Err(Code::Aborted));
 }
 
 #[tokio::test]
@@ -138,14 +153,8 @@ async fn lookups_that_are_abandoned_repeated_and_equal_show_whole_transfers() {
                 }
             }
         }
-        assert!(
-            sums.contains(&Ok(500)) && sums.contains(&Err(Code::FailedPrecondition)),
-            "seed {seed}: {sums:?}"
-        );
-        assert!(
-            sums.iter().all(|it| matches!(it, Ok(500) | Err(Code::FailedPrecondition))),
-            "seed {seed}: {sums:?}"
-        );
+        assert!(sums.contains(&Ok(500)) && sums.contains(&Err(Code::Aborted)), "seed {seed}: {sums:?}");
+        assert!(sums.iter().all(|it| matches!(it, Ok(500) | Err(Code::Aborted))), "seed {seed}: {sums:?}");
         for how in [None, EVENTUAL] {
             assert_eq!(bank.finish(bank.begin(how).await).await, Ok(500), "seed {seed}");
         }
@@ -154,7 +163,7 @@ async fn lookups_that_are_abandoned_repeated_and_equal_show_whole_transfers() {
 
 #[tokio::test]
 async fn a_busy_group_fails_no_lookup_unless_a_transaction_crosses_it() {
-    for (crosses, expected) in [(false, Ok(500)), (true, Err(Code::FailedPrecondition))] {
+    for (crosses, expected) in [(false, Ok(500)), (true, Err(Code::Aborted))] {
         let mut bank = Bank::new().await;
         let begun = bank.begin(None).await;
         if crosses {

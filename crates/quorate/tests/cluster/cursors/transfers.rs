@@ -7,7 +7,7 @@ use prost::bytes::Bytes;
 use tempfile::TempDir;
 use tonic::{Code, Result};
 
-use super::libraries::{GO, JAVA, Library, NODE, WholeKeys, entities, is_unfinished};
+use super::libraries::{GO, JAVA, Library, NODE, RUBY, WholeKeys, entities, is_unfinished};
 use crate::build::{filler, int, mutation};
 use crate::client::pb::read_options::{ConsistencyType, ReadConsistency};
 use crate::client::{Client, integer, key, pb, write};
@@ -267,12 +267,14 @@ async fn transfer_before_a_sequel_elsewhere(library: &str) -> bool {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn keys_that_carry_their_note_show_a_transfer_to_another_node() {
-    assert!(transfer_before_a_sequel_elsewhere(JAVA).await);
+    for library in [JAVA, NODE] {
+        assert!(transfer_before_a_sequel_elsewhere(library).await, "{library}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "known issue 4600:")]
-async fn known_issue_4600_another_node_notices_a_transfer_across_the_replies_of_nodes_library() {
-    let is_refused = transfer_before_a_sequel_elsewhere(NODE).await;
+async fn known_issue_4600_another_node_notices_a_transfer_across_the_replies_of_rubys_library() {
+    let is_refused = transfer_before_a_sequel_elsewhere(RUBY).await;
     assert!(is_refused, "known issue 4600: the lookup has shown a credit without its debit");
 }
