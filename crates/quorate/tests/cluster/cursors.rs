@@ -176,3 +176,23 @@ async fn the_reverse_of_a_query_for_one_key_goes_backwards_from_its_cursor() {
         assert_eq!(back.entity_results.len(), 1);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue 10103:")]
+async fn known_issue_10103_the_reply_to_gql_that_repeats_a_value_has_at_most_4_mib() {
+    use prost::Message;
+
+    let folder = TempDir::new().unwrap();
+    let server = Server::start(folder.path(), &["--memory"]);
+    let parts = (1..=500).map(|part| crate::client::put_noise(1, part, 10_000)).collect();
+    Client::new(&server.address).commit(None, parts).await.unwrap();
+    let condition = format!(" AND __key__ < KEY(Idle, 1, Part, '{}')", "x".repeat(1000));
+    let query_string =
+        format!("SELECT * FROM Part WHERE __key__ HAS ANCESTOR KEY(Idle, 1){}", condition.repeat(40));
+    let gql = pb::GqlQuery { query_string, allow_literals: true, ..Default::default() };
+    let query_type = Some(pb::run_query_request::QueryType::GqlQuery(gql));
+    let request = pb::RunQueryRequest { project_id: "test".into(), query_type, ..Default::default() };
+    let mut stub = crate::open::connect(&server.address).max_decoding_message_size(8 << 20);
+    let size = stub.run_query(request).await.unwrap().into_inner().encoded_len();
+    assert!(size <= 4 << 20, "known issue 10103: it has {size} bytes");
+}
