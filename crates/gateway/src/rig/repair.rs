@@ -52,6 +52,8 @@ fn a_call_that_gets_no_place_is_refused_in_time_and_has_done_nothing() {
         let _clients = rig.offer(0, 0.7 * SATURATION);
         let seen = rig.watch(0..1, 10).await;
         assert!(seen.failed > 0 && seen.in_doubt == 0 && seen.done_per_second > 0.1 * SATURATION, "{seen:?}");
+        let sent: u64 = rig.nodes.iter().map(|node| node.calls.get()).sum();
+        assert!((sent as f64) < 11.0 * seen.done_per_second, "{sent} were sent: {seen:?}");
     })
 }
 

@@ -22,6 +22,8 @@ pub(super) const GRACE: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_millis(500);
 /// After this long it takes the group over.
 const FENCE_WITHIN: Duration = Duration::from_millis(1500);
+/// A read at a closed time waits this long for the shard's bar and census, which take two rounds.
+const CLOSE_WITHIN: Duration = Duration::from_millis(750);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 impl IdleGroup {
@@ -144,7 +146,14 @@ impl Group {
     pub(super) fn end_doubt_of_time(&mut self, cx: &mut Cx, began: Instant, time: u64) {
         cx.replica.ask_for_floors(cx.env, time);
         cx.replica.in_doubt.insert(self.id);
-        self.fence_if_need_be(cx, began);
+        // One close serves all the groups of a leader that is gone. Script: times/a_read_at_a_time_closes_the_shard_of_a_dark_leader
+        let is_gone = |region| region != cx.region() && cx.replica.is_absent(cx.env, region, Duration::ZERO);
+        let is_soon = cx.now().since(began) < cx.env.wait_before_fence(CLOSE_WITHIN);
+        if cx.env.date.is_some() && is_soon && is_gone(self.state.leader.region) {
+            cx.replica.close(cx.env, time, began);
+        } else {
+            self.fence_if_need_be(cx, began);
+        }
     }
 
     fn fence_if_need_be(&mut self, cx: &mut Cx, began: Instant) {

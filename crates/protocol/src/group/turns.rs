@@ -30,6 +30,8 @@ use crate::{
 const PATIENCE: Duration = Duration::from_millis(200);
 /// A turn lasts longer by the round trip to a client in another region, up to this. Other writes of the entity wait meanwhile.
 const LONGEST_DETOUR: Duration = Duration::from_millis(800);
+/// After such a turn has kept others waiting, they have the entity for so many times as long before there is another.
+const REST_AFTER_DETOUR: u32 = 4;
 /// A longer line could not be served within a request's time.
 const MAX_LINE: usize = 2048;
 /// A line counts as overloaded for this long after a place has run out.
@@ -75,6 +77,8 @@ struct Line {
     overloaded_until: Instant,
     /// How many turns have gone to whole regions since one went to a single transaction.
     regions_in_a_row: usize,
+    /// No turn goes to a client that is far away before this.
+    rests_until: Instant,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -88,6 +92,13 @@ struct Place {
     detour: Duration,
 }
 
+impl Place {
+    /// Whether its client is too far away for a turn of the usual length.
+    fn is_far(&self) -> bool {
+        self.detour > PATIENCE
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 struct Holder {
     place: Place,
@@ -95,11 +106,17 @@ struct Holder {
     after: Slot,
     /// Set once that slot is applied, since the client cannot be blamed for a slow log.
     until: Option<Instant>,
+    /// Whether a write or a client that is not far away has waited for this turn.
+    has_delayed: bool,
 }
 
 impl Line {
     fn end_turn(&mut self, now: Instant) {
-        if let Some(Holder { place, given, .. }) = self.holder.take() {
+        if let Some(Holder { place, given, has_delayed, .. }) = self.holder.take() {
+            // Script: turns/a_distant_client_holds_an_entity_for_a_fifth_of_the_time
+            if place.is_far() && has_delayed {
+                self.rests_until = now + now.since(given).min(LONGEST_DETOUR + PATIENCE) * REST_AFTER_DETOUR;
+            }
             let (takes, took) = (&mut self.takes[place.region.index()], now.since(given));
             // The estimate falls at once, since a region that seems slow gets few turns in which to show that it is not.
             *takes = Some(takes.map_or(took, |usual| took.min((7 * usual + took) / 8)));
@@ -125,12 +142,13 @@ impl Line {
         // turn in several, or the hedged copies of reads that have waited for long would crowd the regions out for good.
         // Script: turns/single_places_do_not_crowd_out_a_region
         let regions = self.places.iter().filter(|place| is_of_a_region(place.txn)).count();
-        if regions > 0 && (self.regions_in_a_row < REGIONS_IN_A_ROW || regions == self.places.len()) {
+        let is_resting = now < self.rests_until;
+        let is_single = |place: &Place| !(is_of_a_region(place.txn) || (is_resting && place.is_far()));
+        if regions > 0 && (self.regions_in_a_row < REGIONS_IN_A_ROW || !self.places.iter().any(is_single)) {
             self.regions_in_a_row += 1;
             return self.places.remove(self.places.iter().position(|place| is_of_a_region(place.txn))?);
         }
         self.regions_in_a_row = 0;
-        let is_single = |place: &Place| !is_of_a_region(place.txn);
         let waiting = RegionSet::from_iter(self.places.iter().filter(|it| is_single(it)).map(|it| it.region));
         let overdue =
             |region: RegionId| (self.passed_over[region.index()] + 2).checked_sub(2 * waiting.count());
@@ -373,12 +391,16 @@ impl Group {
             if place.askers.iter().any(|region| region == cx.region() || cx.healthy_peer(region).is_some()) {
                 let writes = Footprint::Only(smallvec![entity]);
                 let after = self.learner.last_relevant(self.applied(), cx.region(), &writes);
-                line.holder = Some(Holder { place, given: now, after, until: None });
+                line.holder = Some(Holder { place, given: now, after, until: None, has_delayed: false });
                 cx.env.count(Event::Turn);
                 self.let_read(cx, place, after);
             }
         }
-        line.holder.is_some() || !line.places.is_empty()
+        if let Some(holder) = line.holder.as_mut().filter(|it| it.place.is_far() && !it.has_delayed) {
+            holder.has_delayed =
+                self.queue.is_about_to_write(entity) || line.places.iter().any(|it| !it.is_far());
+        }
+        line.holder.is_some() || !line.places.is_empty() || now < line.rests_until
     }
 
     /// See [`Host::proposed`](crate::Host::proposed).

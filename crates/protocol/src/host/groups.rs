@@ -345,6 +345,9 @@ impl Host {
         if replica.is_fencing() {
             self.fencing.insert(shard);
         }
+        if replica.is_taking_census() {
+            self.taking_census.insert(shard);
+        }
         if let Some(idle) = group.rest() {
             match has_only_caught_up {
                 true => cache.put_in_passing(id, idle),

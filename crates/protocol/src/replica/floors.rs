@@ -226,7 +226,7 @@ impl Replica {
 
     /// Whether it is no use waiting for that region any longer. One that is merely unhealthy is waited for until it has been
     /// late once, and one that a majority needs for as long as it can be heard.
-    fn is_absent(&self, env: &Env, region: RegionId, waited: Duration) -> bool {
+    pub fn is_absent(&self, env: &Env, region: RegionId, waited: Duration) -> bool {
         let is_heard = |peer: &NodeId| env.is_reachable(*peer);
         if !self.gapless().filter(is_heard).any(|peer| peer.region == region) {
             true
