@@ -99,6 +99,7 @@ lint-scripts: setup-lint
 	shellcheck --severity warning --exclude SC2155 $(LAX_SHELL)
 	@# The Dockerfile's build sees only the files that .dockerignore names.
 	! $(MAKE) --dry-run fast | grep -o '^scripts/[^ ]*' | sed 's/^/!/' | grep -vxFf .dockerignore
+	scripts/check_links.py
 	$(LINTERS)/ruff check
 	$(LINTERS)/mypy --strict --allow-untyped-calls --cache-dir target/mypy --follow-imports silent --ignore-missing-imports \
 		$$(git ls-files '*.py' | grep -vE '$(UNTYPED)')
@@ -140,11 +141,12 @@ checker: ## target/release/quorate-check, one static binary; needs Go
 check: build checker ## try to break the promises of docs/guarantees.md; pass flags as CHECK="--length 1h"
 	target/release/quorate-check $(CHECK)
 
+# The seeds are fixed, so that a commit is judged alike each time. `make check` and `make soak` draw new ones.
 test-check: build checker
-	target/release/quorate-check --length 45s --storm 10s --rate 400
-	target/release/quorate-check --length 25s --storm 8s --rate 400 --direct --repeatable-commits --secure --hostile "" --calm 0 \
+	target/release/quorate-check --seed 1 --length 45s --storm 10s --rate 400
+	target/release/quorate-check --seed 2 --length 25s --storm 8s --rate 400 --direct --repeatable-commits --secure --hostile "" --calm 0 \
 		--faults full-disk,power-cut,damage,clone,readdress,clock,tokens,cut,standstill
-	target/release/quorate-check --drills 1
+	target/release/quorate-check --seed 3 --drills 1
 
 # The check must name the promise that a planted bug breaks.
 CATCH = QUORATE_SABOTAGE=$(1) target/release/quorate-check --binary target/sabotage/quorate --dir target/sabotage \

@@ -8,6 +8,8 @@
 
 **The fix.** It is zero while any shard's bookmark lies within a reset (`Position::complete_until`). The position knew that already, so its format is the same.
 
+The first form of the fix counted every reset. But the feed also resets each new group, so a stream of large new groups kept the time at zero, and `--once` took 80 s in place of one. The reset of a group that began after the consumer's version now does not count.
+
 **The test** is `no_page_vouches_for_a_copy_that_a_reset_has_emptied`.
 
 **The cost.** `complete_until` no longer only rises.

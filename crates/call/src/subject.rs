@@ -1,5 +1,7 @@
 //! What a call is about, in words for an operator. Only the few calls that are logged or shown get decoded for this.
 
+use prost::Message;
+use quorate_entity::global::GlobalQuery;
 use quorate_entity::pb::{self, filter::FilterType, mutation::Operation, value::ValueType};
 use quorate_entity::weight::Weighed;
 use quorate_entity::{Read, Scope, describe};
@@ -44,7 +46,10 @@ impl Subject {
                 ..
             }) => {
                 let key = query.filter.as_ref().and_then(ancestor);
-                (outline(scope.and_then(|it| Read::query(it, partition_id.as_ref(), query, None).ok())), key)
+                let (partition, encoded) = (partition_id.as_ref(), query.encode_to_vec());
+                let global = |it| GlobalQuery::parse_query(it, partition, &encoded, None, Default::default());
+                let read = scope.and_then(|it| Read::query(it, partition, query, None).ok());
+                (outline(read).or_else(|| Some(global(scope?).ok()?.outline().to_string())), key)
             }
             Request::RunAggregationQuery(pb::RunAggregationQueryRequest {
                 query_type: Some(pb::run_aggregation_query_request::QueryType::AggregationQuery(query)),
@@ -54,7 +59,10 @@ impl Subject {
                 let key = query.query_type.as_ref().and_then(
                     |pb::aggregation_query::QueryType::NestedQuery(it)| it.filter.as_ref().and_then(ancestor),
                 );
-                (outline(scope.and_then(|it| Read::aggregation(it, partition_id.as_ref(), query).ok())), key)
+                let partition = partition_id.as_ref();
+                let read = scope.and_then(|it| Read::aggregation(it, partition, query.clone()).ok());
+                let global = |it| GlobalQuery::aggregation(it, partition, query);
+                (outline(read).or_else(|| Some(global(scope?).ok()?.outline().to_string())), key)
             }
             _ => (None, None),
         };
@@ -86,5 +94,41 @@ fn ancestor(filter: &pb::Filter) -> Option<pb::Key> {
             (pb::property_filter::Operator::HasAncestor, ValueType::KeyValue(key)) => Some(key.clone()),
             _ => None,
         },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_query_without_an_ancestor_has_its_shape() {
+        let query =
+            pb::Query { kind: vec![pb::KindExpression { name: "Message".into() }], ..Default::default() };
+        let count = pb::aggregation_query::Aggregation {
+            operator: Some(pb::aggregation_query::aggregation::Operator::Count(Default::default())),
+            ..Default::default()
+        };
+        let counting = pb::AggregationQuery {
+            aggregations: vec![count],
+            query_type: Some(pb::aggregation_query::QueryType::NestedQuery(query.clone())),
+        };
+        let listing = pb::RunQueryRequest {
+            project_id: "mail".into(),
+            query_type: Some(pb::run_query_request::QueryType::Query(query)),
+            ..Default::default()
+        };
+        let counting = pb::RunAggregationQueryRequest {
+            project_id: "mail".into(),
+            query_type: Some(pb::run_aggregation_query_request::QueryType::AggregationQuery(counting)),
+            ..Default::default()
+        };
+        for (method, request) in [
+            (Method::RunQuery, listing.encode_to_vec()),
+            (Method::RunAggregationQuery, counting.encode_to_vec()),
+        ] {
+            let Subject { what, .. } = Subject::of(method, &request, request.len());
+            assert!(what.contains("of Message"), "{what}");
+        }
     }
 }

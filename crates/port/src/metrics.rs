@@ -106,6 +106,11 @@ impl Stopwatch {
         Stopwatch { kind, began: Instant::now(), took: None, code: Code::Cancelled }
     }
 
+    /// The same for a copy of a call that a gateway or a node has passed on. That is cancelled whenever another copy has answered, which is no failure.
+    pub fn start_for_copy(kind: CallKind) -> Stopwatch {
+        Stopwatch { kind, began: Instant::now(), took: None, code: Code::Ok }
+    }
+
     /// Records the call, with its result.
     pub fn stop<T>(mut self, result: Result<T, Status>) -> Result<T, Status> {
         self.code = result.as_ref().map_or_else(Status::code, |_| Code::Ok);
@@ -166,4 +171,19 @@ impl Calls {
 
 pub fn register() {
     LazyLock::force(&METERS);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_fails_only_by_an_error_of_its_own() {
+        assert_eq!(Stopwatch::start(CallKind::Other).code, Code::Cancelled);
+        assert_eq!(Stopwatch::start_for_copy(CallKind::Other).code, Code::Ok);
+        let internal = || METERS.failures.with_label_values(&["Internal"]).get();
+        let before = internal();
+        _ = Stopwatch::start_for_copy(CallKind::Other).stop::<()>(Err(Status::internal("")));
+        assert!(internal() > before);
+    }
 }

@@ -197,7 +197,7 @@ fn log((call, has_failed, left_out): Line) {
 }
 
 /// Ends an error with its call's id. One that a gateway has passed on unread has a node's already.
-fn named(failure: Status, tag: Tag) -> Status {
+pub fn named(failure: Status, tag: Tag) -> Status {
     let ending = failure.message().strip_suffix(')').and_then(|it| it.rsplit_once(NAMING));
     match ending {
         Some((_, id)) if id.len() == 16 && id.bytes().all(|it| it.is_ascii_hexdigit()) => failure,

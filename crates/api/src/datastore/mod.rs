@@ -196,7 +196,8 @@ impl Datastore {
         priority: Priority,
         deadline: Instant,
     ) -> Result<Message, Status> {
-        let (watch, admission) = (Stopwatch::start(method.into()), self.router.worker().admission());
+        let start = if caller.stamps.is_some() { Stopwatch::start_for_copy } else { Stopwatch::start };
+        let (watch, admission) = (start(method.into()), self.router.worker().admission());
         let mut may_return = None;
         let answer = async {
             let Envelope { project, ends_a_transaction } = Envelope::of(method, &bytes)?;

@@ -111,6 +111,10 @@ async fn greet(mut socket: TcpStream, tls: Option<TlsAcceptor>, why: String) -> 
     Ok(())
 }
 
+fn refusal(path: &str, why: &str) -> Status {
+    quorate_port::observed::named(failure_of(path)(Status::unavailable(why)), quorate_trace::Tag::new(None))
+}
+
 /// Refuses the calls that have arrived, and then asks the client to connect again, since by then the node may serve.
 async fn answer_grpc(mut socket: impl AsyncRead + AsyncWrite + Unpin, why: &str) -> std::io::Result<()> {
     let (mut connection, mut events, mut buffer) =
@@ -121,8 +125,8 @@ async fn answer_grpc(mut socket: impl AsyncRead + AsyncWrite + Unpin, why: &str)
         connection.receive(&buffer[..read], &mut events).map_err(http2::breach)?;
         for event in events.drain(..) {
             if let Event::Request(stream, head) = event {
-                let failure = failure_of(head.text(":path").unwrap_or_default());
-                grpc::respond(&mut connection, stream, Err(failure(Status::unavailable(why))));
+                let path = head.text(":path").unwrap_or_default();
+                grpc::respond(&mut connection, stream, Err(refusal(path, why)));
                 connection.go_away();
             }
         }
@@ -138,10 +142,9 @@ async fn answer_http(socket: impl AsyncRead + AsyncWrite + Unpin, why: &str) {
     let service = service_fn(async |request: Request<_>| {
         Ok::<_, Infallible>(match request.uri().path() {
             "/livez" => "alive\n".into_response(),
-            path if path.starts_with(rest::PREFIX) => rest::respond(
-                rest::Encoding::of(request.headers()),
-                Err(failure_of(path)(Status::unavailable(why))),
-            ),
+            path if path.starts_with(rest::PREFIX) => {
+                rest::respond(rest::Encoding::of(request.headers()), Err(refusal(path, why)))
+            }
             _ => (StatusCode::SERVICE_UNAVAILABLE, format!("{why}\n")).into_response(),
         })
     });

@@ -17,7 +17,7 @@ use crate::ordered::{self, Edge};
 use crate::rows::try_scan;
 use crate::short_bytes::ShortBytes;
 use crate::stored::Stored;
-use crate::write::deleted_since;
+use crate::write::{deleted_since, has_begun_after};
 use crate::{Corrupt, Meter, Rows, layout, pb, root_of, strong_hash};
 
 // The fields of `FeedPage` and of `GroupChanges`.
@@ -58,7 +58,7 @@ impl Marks {
 pub struct Bookmark {
     /// The key of the next row.
     row: Vec<u8>,
-    /// The group has been reset.
+    /// The group has been reset, and is older than the consumer's version.
     is_whole: bool,
 }
 
@@ -139,7 +139,9 @@ impl Question<'_> {
             false => deleted_since(rows, head, self.since, &Meter::allowing(u64::MAX))?,
         };
         let is_whole = deleted.is_none();
-        let resets = is_whole && !was_whole;
+        // The reset of a new group takes nothing that the consumer's version stands for.
+        let is_new = is_whole && has_begun_after(rows, head, self.since)?;
+        let resets = is_whole && if is_new { self.bookmark.is_none() } else { !was_whole };
         let from = self.bookmark.filter(|_| !resets).map_or(&[][..], |it| &it.row);
         let written = if is_whole { None } else { self.recently_written(rows, head, room)? };
         let deleted = deleted.unwrap_or_default();
@@ -177,17 +179,17 @@ impl Question<'_> {
         for prefix in self.selection.prefixes.iter().filter(|_| must_scan) {
             let range = ShortBytes::join(&[from.max(prefix)])..Edge::LAST.under(prefix);
             try_scan(rows, &range, false, |row, entity| {
-                let is_new = is_whole || Stored::parse(entity)?.version > self.since;
+                let is_due = is_whole || Stored::parse(entity)?.version > self.since;
                 let mut deletions = std::iter::from_fn(|| listed.next_if(|it| &it.0[..] <= row));
                 let flow = deletions.try_for_each(|(earlier, (field, result))| match earlier == row {
                     true => ControlFlow::Continue(()),
                     false => sheet.add(earlier, Some(*field), result),
                 });
-                Ok(if flow.is_break() { flow } else { sheet.add(row, is_new.then_some(ENTITIES), entity) })
+                Ok(if flow.is_break() { flow } else { sheet.add(row, is_due.then_some(ENTITIES), entity) })
             })?;
         }
         _ = listed.try_for_each(|(row, (field, result))| sheet.add(row, Some(*field), result));
-        Ok(self.put(sheet, resets).map(|row| Bookmark { row, is_whole }))
+        Ok(self.put(sheet, resets).map(|row| Bookmark { row, is_whole: is_whole && !is_new }))
     }
 
     /// The selected entities above the version, unless the record of recent changes may lack one, or they are too large to hold.

@@ -281,6 +281,12 @@ fn is_foreign(version: u64, first_version: u64) -> bool {
     UNWRITTEN < version && version < first_version
 }
 
+/// Whether the group's first commit came after this version, which is above that of an unwritten group.
+pub fn has_begun_after<R: Rows>(rows: &R, head: &Head, version: u64) -> Result<bool, R::Error> {
+    let page = rows.get(layout::DELETIONS)?.as_deref().map(DeletionPage::decode).transpose()?;
+    Ok(is_foreign(version, page.map_or(head.missing_since, |page| page.first_version)))
+}
+
 /// The version of a deletion, and its entity's [`layout::path`].
 pub type Deleted = (u64, Vec<u8>);
 

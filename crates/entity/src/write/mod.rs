@@ -24,7 +24,9 @@ pub(crate) use commit::is_referral;
 pub use commit::{Commit, Dealing, Format, dealing, proposed_entities, shared_version};
 pub use dedup::DedupTable;
 pub use deletions::tidy::{forgettable_from, oldest_deletion};
-pub use deletions::{DeletionPage, KEPT_DAYS, MAX_DELETIONS, deleted_since, erased_at, shows_erasure};
+pub use deletions::{
+    DeletionPage, KEPT_DAYS, MAX_DELETIONS, deleted_since, erased_at, has_begun_after, shows_erasure,
+};
 pub use editor::{Editor, decode_property};
 pub use intent::{Finish, Holder, Intent, Record, Unfinished, decode_revision};
 pub use mutation::{Change, Fingerprint, Mutation, Verb};

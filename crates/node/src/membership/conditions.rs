@@ -24,7 +24,8 @@ impl Membership {
     pub(super) async fn conditions(&self, from: u32, to: u32) -> Conditions {
         let turns_on = |feature: version::Feature| feature.is_allowed_at(to) && !feature.is_allowed_at(from);
         let mut conditions = Conditions::default();
-        if turns_on(version::Feature::DirectCommitsAreGuarded) && !self.node.config.allow_repeatable_commits {
+        let takes_all = self.node.config.allow_repeatable_commits || self.node.config.is_standalone;
+        if turns_on(version::Feature::DirectCommitsAreGuarded) && !takes_all {
             conditions.warnings.push(DIRECT_COMMITS.into());
         }
         if turns_on(version::Feature::SecretsInFiles) {

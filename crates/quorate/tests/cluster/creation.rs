@@ -55,6 +55,13 @@ async fn creation_may_be_run_everywhere_at_once_and_be_interrupted() {
         for node in &nodes {
             node.complains("not ready").await;
         }
+        if round == 0 {
+            let refusal = nodes[0].client().count(1).await.unwrap_err();
+            assert!(
+                refusal.message().contains("not ready") && refusal.message().contains(" (call "),
+                "{refusal}"
+            );
+        }
         let commands: Vec<_> = nodes.iter().map(|node| node.begin_create(60)).collect();
         tokio::time::sleep(Duration::from_millis(3 * round * round)).await;
         drop(commands);

@@ -145,8 +145,7 @@ async fn no_page_vouches_for_a_copy_that_a_reset_has_emptied() {
         position: std::fs::read(rig.demo.dir().join("position")).unwrap().into(),
         kinds: Vec::new(),
     };
-    let (mut count, mut pages_within_reset, mut was_reset) = (8, 0, false);
-    while !was_reset || count < 8 {
+    let mut next_page = async || {
         let request = ScanGroupsRequest {
             project_id: "test".into(),
             all_databases: true,
@@ -155,15 +154,30 @@ async fn no_page_vouches_for_a_copy_that_a_reset_has_emptied() {
             ..Default::default()
         };
         let page = insist(async || crate::scans::page(&rig, UsEast, &request).await).await.feed.unwrap();
+        feed.position = page.position.clone().into();
+        page
+    };
+    let (mut count, mut pages_within_reset, mut was_reset) = (8, 0, false);
+    while !was_reset || count < 8 {
+        let page = next_page().await;
         for group in &page.groups {
             was_reset |= group.reset;
             count = group.entities.len() + if group.reset { 0 } else { count };
         }
         pages_within_reset += usize::from(count < 8);
         assert_eq!(page.complete_until == 0, count < 8);
-        feed.position = page.position.into();
     }
     assert!(pages_within_reset > 1);
+
+    // A new group is reset too, but the copy loses nothing by that.
+    for part in 1..=8 {
+        insist(async || client.commit(None, vec![put_noise(2, part, 900_000)]).await).await;
+    }
+    while count < 16 {
+        let page = next_page().await;
+        assert_ne!(page.complete_until, 0);
+        count += page.groups.iter().map(|it| it.entities.len()).sum::<usize>();
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

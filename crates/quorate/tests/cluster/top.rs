@@ -173,3 +173,11 @@ async fn a_disk_that_hangs_and_a_starved_gateway_are_named() {
     .await;
     rig.inject(Fault::Resume { node: rig.name(UsCentral) }).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_dark_region_stands_out() {
+    let rig = Rig::with_few_shards().await;
+    rig.inject(quorate_lab::Fault::Dark { region: quorate_lab::Region::EuEast }).await;
+    let shown = rig.command("top --via us-west");
+    assert!(shown.contains("No answer has come from") && !shown.contains("Nothing stands out"), "{shown}");
+}

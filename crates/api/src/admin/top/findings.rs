@@ -41,8 +41,8 @@ pub fn findings(top: &Top, shards: u16) -> Vec<String> {
     let hot = (HOT_SHARD / f64::from(shards)).min(MOST_OF_THE_LOAD);
     for shard in notable(&top.shards).filter(|it| shards > 1 && it.share >= hot) {
         let is_in_it =
-            |load: &&&Load| load.group.as_ref().is_some_and(|it| it.shard.to_string() == shard.name);
-        let cause = large.iter().filter(is_in_it).find(|group| group.share > shard.share / 2.0);
+            |load: &&Load| load.group.as_ref().is_some_and(|it| it.shard.to_string() == shard.name);
+        let cause = top.groups.iter().filter(is_in_it).find(|group| group.share > shard.share / 2.0);
         let cause =
             cause.map_or("No single group explains that".into(), |it| format!("That is mostly {}", it.name));
         found.push(format!("Shard {} of {shards} is hot, with {}. {cause}.", shard.name, percent(shard)));
@@ -50,6 +50,13 @@ pub fn findings(top: &Top, shards: u16) -> Vec<String> {
     found.extend(top.nodes.iter().flat_map(|it| of_process("node", it)));
     found.extend(top.gateways.iter().flat_map(|it| of_process("gateway", it)));
     found
+}
+
+/// Nodes that do not answer explain slow and failing calls better than any figure of those that have `answered`.
+pub(super) fn of_silence(silent: &[(String, String)], answered: usize) -> Option<String> {
+    let ((first, _), count) = (silent.first()?, silent.len());
+    let all = count + answered;
+    Some(format!("No answer has come from {count} of {all} nodes, such as {first}. See `quorate status`."))
 }
 
 /// From 1 on, a disk with these times is slow. One that hangs has a single long access, which hardly moves the mean.
@@ -118,6 +125,8 @@ mod tests {
         assert!(
             told(&|top| top.shards[0] = load("7", 5000.0, 300.0)).contains("Shard 7 of 256 is hot, with 30%")
         );
+        let small = told(&|top| (top.groups[0], top.shards[0]) = (ada(50.0), load("7", 2.0, 50.0)));
+        assert!(small.contains("is hot, with 5%") && small.contains("That is mostly User/ada"), "{small}");
         assert!(told(&|top| top.nodes[0].sync_ms = Some([80.0, 90.0])).starts_with("The disk of n is slow"));
         assert!(told(&|top| top.nodes[0].sync_ms = Some([2.0, 4000.0])).starts_with("The disk of n is slow"));
         assert!(told(&|top| top.gateways[0].late = 0.6).starts_with("The gateway g is starved"));

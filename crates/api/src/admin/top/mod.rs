@@ -79,7 +79,11 @@ pub(super) async fn of_cluster(
             Err(why) => silent.push((name, shown(&why))),
         }
     }
-    Ok(Json(Top { silent, ..add_up(&ledgers, node.config().cluster.shards, rows) }))
+    let mut top = Top { silent, ..add_up(&ledgers, node.config().cluster.shards, rows) };
+    if may_ask {
+        top.findings.splice(..0, findings::of_silence(&top.silent, ledgers.len()));
+    }
+    Ok(Json(top))
 }
 
 pub(super) async fn of_node(node: &Arc<Node>, rows: usize) -> Ledger {
@@ -134,8 +138,9 @@ fn add_up(ledgers: &[(String, Ledger)], shards: u16, rows: usize) -> Top {
     newest.dedup_by_key(|(name, ..)| name);
     let gateways = Vec::from_iter(newest.into_iter().map(|(name, _, vitals)| (name.as_str(), vitals)));
     let nodes = Vec::from_iter(ledgers.iter().map(|(name, it)| (name.as_str(), &it.vitals)));
-    let top = Top {
-        groups: loads(ledgers, rows, |it| it.groups.clone()).into_iter().map(group).collect(),
+    let mut top = Top {
+        // The cause of a hot shard need not be among the groups that are shown.
+        groups: loads(ledgers, usize::MAX, |it| it.groups.clone()).into_iter().map(group).collect(),
         shapes: loads(ledgers, rows, |it| it.shapes.clone())
             .into_iter()
             .map(|(it, load)| named(it, load))
@@ -152,7 +157,9 @@ fn add_up(ledgers: &[(String, Ledger)], shards: u16, rows: usize) -> Top {
         total: named("all".into(), total.clone()),
         ..Top::default()
     };
-    Top { findings: findings::findings(&top, shards), ..top }
+    top.findings = findings::findings(&top, shards);
+    top.groups.truncate(rows);
+    top
 }
 
 /// The costliest of one list, over all nodes. They have no names and no shares yet.
