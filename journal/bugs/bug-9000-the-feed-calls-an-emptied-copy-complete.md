@@ -1,4 +1,4 @@
-# Bugs 9000 and 9108: the feed calls an emptied copy complete
+# Bugs 9000, 9108 and 10805: the feed calls an emptied copy complete
 
 **Found by** two independent tests, of which one recorded the feed's pages.
 
@@ -8,8 +8,8 @@
 
 **The fix.** It is zero while any shard's bookmark lies within a reset (`Position::complete_until`). The position knew that already, so its format is the same.
 
-The first form of the fix counted every reset. But the feed also resets each new group, so a stream of large new groups kept the time at zero, and `--once` took 80 s in place of one. The reset of a group that began after the consumer's version now does not count.
+The first form of the fix counted every reset. But the feed also resets each new group, so a stream of large new groups kept the time at zero, and `--once` took 80 s in place of one. The reset of a group that began after the consumer's version now does not count, and other resets are finished before any further shard is asked (10805).
 
 **The test** is `no_page_vouches_for_a_copy_that_a_reset_has_emptied`.
 
-**The cost.** `complete_until` no longer only rises.
+**The cost.** `complete_until` no longer only rises, and the other shards wait while a large group is reset.

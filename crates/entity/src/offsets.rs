@@ -99,10 +99,10 @@ impl Offsets {
         (begin, corrections.map(|it| it.time).fold(self.time_of(last), u64::min).max(begin))
     }
 
-    /// The time up to which no commit can have a higher version than this. A later correction has taken back the times beyond its own.
-    pub fn time_covered_by(&self, version: u64) -> u64 {
-        let later = self.0.iter().filter(|it| it.version() > version);
-        later.map(|it| it.time).fold(self.time_of(version), u64::min)
+    /// The time of a version, unless a later correction has shown that to be a wrong date.
+    pub fn true_time_of(&self, version: u64) -> Option<u64> {
+        let time = self.time_of(version);
+        self.0.iter().all(|it| it.version() <= version || it.time >= time).then_some(time)
     }
 
     /// Each version that has this time, the latest first. There are several once the clocks have gone back over it.
@@ -206,6 +206,14 @@ mod tests {
         let mut offsets = Offsets::default();
         offsets.rise_above(NOW + 2 * DAY, NOW).unwrap();
         offsets
+    }
+
+    #[test]
+    fn a_version_of_a_wrong_date_has_no_true_time() {
+        let mut offsets = Offsets::default();
+        offsets.rise_above(NOW + YEAR, NOW).unwrap();
+        let versions = [NOW - 1, NOW + YEAR, offsets.stamp(NOW + 5)];
+        assert_eq!(versions.map(|it| offsets.true_time_of(it)), [Some(NOW - 1), None, Some(NOW + 5)]);
     }
 
     #[test]

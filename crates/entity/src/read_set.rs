@@ -37,6 +37,9 @@ const MAX_FORESEEN: usize = 8;
 /// So many of a query's results are looked at to tell whether its transaction should take a turn.
 const FIRST_RESULTS: usize = 32;
 
+/// No entity has this row. It is noted as missing if a query without an ancestor may have found any entity of the group.
+const SEARCHED: &[u8] = &[layout::ENTITY];
+
 /// The version that is noted for a missing entity.
 const MISSING: u64 = 0;
 /// The version that is noted for an entity that was seen at two versions. No entity has it.
@@ -119,6 +122,11 @@ impl ReadSet {
         let earlier = self.entities.insert(row.into(), version);
         self.account(earlier.map(|earlier| of_entity(row, earlier)), Some(of_entity(row, version)));
         Ok(())
+    }
+
+    /// Notes that the transaction has run a query without an ancestor, whose results are checked apart from the group's log.
+    pub fn note_search(&mut self) {
+        self.add_entity(SEARCHED, None).expect("no stored entity is parsed");
     }
 
     /// The checksum of what was put into it.
@@ -252,8 +260,10 @@ impl ReadSet {
             Ok((_, Results::TooMany)) => true,
             Err(_) => false,
         };
-        postcard::from_bytes::<ReadSet>(encoded)
-            .is_ok_and(|it| it.entities.keys().any(|it| it[..] == *row) || it.queries.iter().any(has_found))
+        postcard::from_bytes::<ReadSet>(encoded).is_ok_and(|it| {
+            it.entities.keys().any(|it| [row, SEARCHED].contains(&&it[..]))
+                || it.queries.iter().any(has_found)
+        })
     }
 
     /// Refuses the transaction whose read set is `encoded`, unless all that it read is as it was. It makes these `changes`.

@@ -114,14 +114,19 @@ pub fn root_of(entity: &[u8]) -> Result<(Vec<u8>, Vec<u8>), Irregular> {
     Ok((layout::entity_row(&key).to_vec(), root))
 }
 
+/// The last number that a counter has given, unless its value is of another sort.
+fn count_in(value: Option<&pb::Value>) -> Option<i64> {
+    match value.map(|it| &it.value_type) {
+        None | Some(Some(NullValue(_))) => Some(0),
+        Some(&Some(IntegerValue(last))) => Some(last),
+        _ => None,
+    }
+}
+
 /// Adds one to a counter, which starts at zero, and returns it. Returns `None` if that would destroy a value, or repeat a number.
 pub fn count<'a>(counter: &'a PropertyPath, root: &mut Editor<'a>) -> Result<Option<pb::Value>, Corrupt> {
     let Some(value) = counter.entry_within_entities(root)? else { return Ok(None) };
-    let next = match value.value_type {
-        Some(NullValue(_)) => Some(1),
-        Some(IntegerValue(last)) => last.checked_add(1),
-        _ => None,
-    };
+    let next = count_in(Some(value)).and_then(|last| last.checked_add(1));
     Ok(next.map(|next| {
         value.value_type = Some(IntegerValue(next));
         value.clone()
@@ -131,7 +136,7 @@ pub fn count<'a>(counter: &'a PropertyPath, root: &mut Editor<'a>) -> Result<Opt
 /// Whether a count can be stored in this root without destroying a value.
 pub fn has_place_for<'a>(counter: &'a PropertyPath, root: &mut Editor<'a>) -> Result<bool, Corrupt> {
     let value = counter.entry_within_entities(root)?;
-    Ok(value.is_some_and(|it| matches!(it.value_type, Some(NullValue(_) | IntegerValue(_)))))
+    Ok(value.is_some_and(|it| count_in(Some(it)).is_some()))
 }
 
 /// The counters that a transaction has raised so far.
@@ -160,7 +165,7 @@ pub fn keep_count<'a>(
 ) -> Result<(), Corrupt> {
     let Some(count) = counter.get(now)? else { return Ok(()) };
     let given = counter.get(written)?;
-    if given.map(|it| &it.value_type) == counter.get(read)?.map(|it| &it.value_type) {
+    if count_in(given).is_some() && count_in(given) == count_in(counter.get(read)?) {
         let exclude_from_indexes = given.unwrap_or(count).exclude_from_indexes;
         if let Some(value) = counter.entry_within_entities(written)? {
             *value = pb::Value { exclude_from_indexes, ..count.clone() };

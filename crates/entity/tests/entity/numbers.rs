@@ -154,6 +154,19 @@ fn a_root_that_is_written_back_keeps_the_numbers_of_its_transaction_in_any_order
 }
 
 #[test]
+fn a_missing_counter_is_written_back_as_zero_or_null() {
+    for unset in [int(0), crate::build::null()] {
+        let mut replica = Replica::default();
+        told(commit_after(
+            &mut replica,
+            lookup(&["U/ada"]),
+            [delivery(1), insert("U/ada", &[("uid", unset)])],
+        ));
+        assert_eq!(told(commit(&mut replica, [delivery(2)])), [[int(2)]]);
+    }
+}
+
+#[test]
 fn a_root_that_was_found_missing_can_be_inserted_after_a_number() {
     let mut replica = Replica::default();
     let mutations = [delivery(1), insert("U/ada", &[("name", text("Ada"))])];

@@ -18,7 +18,7 @@ use std::pin::pin;
 
 use futures_util::future::{join_all, pending, select, try_join};
 use futures_util::stream::{FuturesUnordered, TryStreamExt};
-use quorate_entity::{Bustle, Commit, Committed, Finish, Format, Heed, Holder, Outcome, Stamp};
+use quorate_entity::{Bustle, Commit, Committed, Finish, Format, Heed, Holder, Mutation, Outcome, Stamp};
 use quorate_protocol::rules::SpanRule;
 use quorate_protocol::{GroupId, Txn, TxnId};
 
@@ -158,7 +158,12 @@ impl<C: Committer> Run<'_, C> {
         let now = stamp.version();
         let locks = plan.parts.into_iter().map(|(group, (places, mutations))| {
             let others = (group == holder.primary).then(|| others.clone());
-            let lock = Commit::lock(holder, others, now, reads.take_observed(group), mutations);
+            let mut observed = reads.take_observed(group);
+            // Such a query may have found the root, whose counter the transaction then writes back.
+            if !reads.watches.is_empty() && mutations.iter().any(Mutation::takes_numbers) {
+                observed.note_search();
+            }
+            let lock = Commit::lock(holder, others, now, observed, mutations);
             async move { Ok((places, self.lock(group, lock).await?)) }
         });
         let closes = unlocked.iter().filter(|_| home.may_close(now)).filter_map(|claim| match *claim {

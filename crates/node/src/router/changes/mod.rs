@@ -130,7 +130,7 @@ impl Router {
             groups: Vec::new(),
             has_more: position.turn > 0
                 || position.lanes.iter().any(|it| it.pass.is_some() && !it.has_failed),
-            complete_until: if since == 0 { 0 } else { offsets.time_covered_by(since) },
+            complete_until: offsets.true_time_of(since).filter(|_| since > 0).unwrap_or(0),
             time: offsets.time_of(time),
             troubles: failures.iter().take(MAX_TROUBLES).map(trouble).collect(),
             position: position.encode(),

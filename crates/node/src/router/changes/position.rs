@@ -129,18 +129,19 @@ impl Position {
     /// The consumer's copy has every entity as of this version, or newer, unless it is 0.
     pub fn complete_until(&self) -> u64 {
         let is_lacking =
-            |pass: &Pass| pass.until == 0 || pass.bookmark.as_ref().is_some_and(Bookmark::is_within_reset);
-        let of_lane = |lane: &Lane| if lane.pass.as_ref().is_some_and(is_lacking) { 0 } else { lane.since };
-        self.lanes.iter().map(of_lane).min().unwrap_or(0)
+            |lane: &Lane| lane.is_within_reset() || lane.pass.as_ref().is_some_and(|it| it.until == 0);
+        self.lanes.iter().map(|lane| if is_lacking(lane) { 0 } else { lane.since }).min().unwrap_or(0)
     }
 
-    /// The places of the lanes that the next page asks, from its turn on. While the bookmarks take too much, those are finished first.
+    /// The places of the lanes that the next page asks, from its turn on. Resets are finished first, or the copy might never be
+    /// complete. So are all bookmarks, while they take too much.
     pub fn next_lanes(&self, width: usize) -> Vec<usize> {
-        let is_choosy = !self.has_room_for_bookmarks()
-            && self.lanes.iter().any(|it| it.bookmark().is_some() && !it.has_failed);
+        let has_room = self.has_room_for_bookmarks();
+        let is_urgent = |lane: &Lane| lane.is_within_reset() || (!has_room && lane.bookmark().is_some());
+        let is_choosy = self.lanes.iter().any(|it| is_urgent(it) && !it.has_failed);
         let from = |first| {
             let places = first..self.lanes.len();
-            Vec::from_iter(places.filter(|&it| !is_choosy || self.lanes[it].bookmark().is_some()).take(width))
+            Vec::from_iter(places.filter(|&it| !is_choosy || is_urgent(&self.lanes[it])).take(width))
         };
         Some(from(self.turn)).filter(|it| !it.is_empty()).unwrap_or_else(|| from(0))
     }
@@ -162,6 +163,11 @@ impl Lane {
     /// Where it goes on, if that is within a group.
     pub fn bookmark(&self) -> Option<&Bookmark> {
         self.pass.as_ref()?.bookmark.as_ref()
+    }
+
+    /// Whether the consumer lacks a part of a group that it has had.
+    fn is_within_reset(&self) -> bool {
+        self.since > 0 && self.bookmark().is_some_and(Bookmark::is_within_reset)
     }
 
     /// Notes a page that holds `until` some version, and after which the pass goes on at `next`.
@@ -192,6 +198,10 @@ mod tests {
         position
     }
 
+    fn bookmark(bytes: usize, is_within_reset: bool) -> Bookmark {
+        postcard::from_bytes(&postcard::to_stdvec(&(vec![7u8; bytes], is_within_reset)).unwrap()).unwrap()
+    }
+
     #[test]
     fn a_position_from_a_fast_clock_vouches_for_nothing_until_each_shard_has_been_read_again() {
         let mut position = complete_until(NOW + MAX_LEAD);
@@ -208,14 +218,28 @@ mod tests {
     }
 
     #[test]
+    fn the_copy_becomes_complete_although_every_pass_resets_a_large_group() {
+        let (mut position, mut pages) = (complete_until(1), [0; SHARDS as usize]);
+        let mut laps = (0..1000).map(|_| {
+            for place in position.next_lanes(128) {
+                pages[place] += 1;
+                let goes_on = pages[place] % (2 + place % 7) != 0;
+                position.lanes[place]
+                    .advance(NOW, goes_on.then(|| (GroupId::default(), Some(bookmark(8, true)))));
+                position.turn = (place + 1) % pages.len();
+            }
+            position.complete_until()
+        });
+        assert!(laps.any(|it| it == NOW));
+    }
+
+    #[test]
     fn shards_with_long_keys_are_all_copied_with_a_short_position() {
-        let bookmark: Bookmark =
-            postcard::from_bytes(&postcard::to_stdvec(&(vec![7u8; 6000], false)).unwrap()).unwrap();
         let (mut position, mut pages) = (complete_until(1), [0; SHARDS as usize]);
         while position.complete_until() < NOW {
             for place in position.next_lanes(128) {
                 pages[place] += 1;
-                let next = (pages[place] < 3).then(|| (GroupId::default(), Some(bookmark.clone())));
+                let next = (pages[place] < 3).then(|| (GroupId::default(), Some(bookmark(6000, false))));
                 position.lanes[place].advance(NOW, next);
                 position.turn = (place + 1) % pages.len();
             }
