@@ -15,13 +15,14 @@ mod overlay;
 mod packing;
 mod recent;
 mod refusal;
+mod taken;
 mod transform;
 mod window;
 
 pub use apply::{Applied, Observer, apply, apply_observed};
 pub use budget::{Budget, Interrupt, Work};
 pub(crate) use commit::is_referral;
-pub use commit::{Commit, Dealing, Format, dealing, proposed_entities, shared_version};
+pub use commit::{Commit, Dealing, Format, dealing, numbers_taken, proposed_entities, shared_version};
 pub use dedup::DedupTable;
 pub use deletions::tidy::{forgettable_from, oldest_deletion};
 pub use deletions::{
@@ -35,4 +36,5 @@ pub use overlay::Overlay;
 pub use packing::{is_sealed, later_format, seal, unseal};
 pub use recent::{KEPT_CHANGES, RecentChanges, decode_page};
 pub use refusal::{NEEDS_UPGRADE, NOT_EMPTY, Refusal, Subject};
+pub use taken::Taken;
 pub use window::{Changed, NameId, Window};
