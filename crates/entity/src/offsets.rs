@@ -66,10 +66,16 @@ impl Offsets {
         Offsets(self.0.iter().copied().take_while(|it| it.offset <= offset).collect())
     }
 
-    /// Whether the state at this version can lack writes that were acknowledged before its time, because a wrong date has put them above it.
-    pub fn may_lack_earlier_writes(&self, version: u64) -> bool {
+    /// The lowest version that a time can safely stand for. A time from before the last rise can lack writes that a wrong date has put
+    /// above it. And a time of that date comes again if the clocks make the same error twice, which a node may not know yet.
+    pub fn first_since_rise(&self) -> u64 {
+        self.0.last().map_or(0, |it| it.after + 1)
+    }
+
+    /// Whether this version is from before a rise that a wrong date has caused. A restore leaves no such doubt.
+    pub fn precedes_a_correction(&self, version: u64) -> bool {
         let mut corrections = self.corrections().zip(&self.0);
-        corrections.any(|((corrected, _), rise)| version <= corrected && rise.after > corrected + MAX_SKEW)
+        corrections.any(|((corrected, _), rise)| version <= rise.after && rise.after > corrected + MAX_SKEW)
     }
 
     /// Whether a node whose clock shows this `time` may have missed the correction that has led to the last rise.
@@ -99,10 +105,10 @@ impl Offsets {
         (begin, corrections.map(|it| it.time).fold(self.time_of(last), u64::min).max(begin))
     }
 
-    /// The time up to which no commit can have a higher version than this. A later correction has taken back the times beyond its own.
-    pub fn time_covered_by(&self, version: u64) -> u64 {
-        let later = self.0.iter().filter(|it| it.version() > version);
-        later.map(|it| it.time).fold(self.time_of(version), u64::min)
+    /// The time of a version, unless a later correction has shown that to be a wrong date.
+    pub fn true_time_of(&self, version: u64) -> Option<u64> {
+        let time = self.time_of(version);
+        self.0.iter().all(|it| it.version() <= version || it.time >= time).then_some(time)
     }
 
     /// Each version that has this time, the latest first. There are several once the clocks have gone back over it.
@@ -209,6 +215,14 @@ mod tests {
     }
 
     #[test]
+    fn a_version_of_a_wrong_date_has_no_true_time() {
+        let mut offsets = Offsets::default();
+        offsets.rise_above(NOW + YEAR, NOW).unwrap();
+        let versions = [NOW - 1, NOW + YEAR, offsets.stamp(NOW + 5)];
+        assert_eq!(versions.map(|it| offsets.true_time_of(it)), [Some(NOW - 1), None, Some(NOW + 5)]);
+    }
+
+    #[test]
     fn without_a_rise_a_version_is_its_time() {
         let none = Offsets::default();
         assert_eq!(none.version_at(Offsets::EXACT + NOW, NOW), NOW);
@@ -257,9 +271,9 @@ mod tests {
     #[test]
     fn only_a_correction_leaves_earlier_times_without_their_writes() {
         let (offsets, restored) = (corrected(), Offsets::default().after_restore(NOW, NOW + DAY, 0));
-        assert!(offsets.may_lack_earlier_writes(NOW - MINUTE));
-        assert!(!offsets.may_lack_earlier_writes(offsets.stamp(NOW)));
-        assert!(!restored.may_lack_earlier_writes(NOW - MINUTE));
+        assert!([NOW - MINUTE, NOW + 2 * DAY].iter().all(|&it| offsets.precedes_a_correction(it)));
+        assert!(!offsets.precedes_a_correction(offsets.stamp(NOW)));
+        assert!(!restored.precedes_a_correction(NOW - MINUTE));
     }
 
     #[test]
