@@ -23,7 +23,7 @@ The port tells the node, in a field that earlier releases ignore, whether a note
 
 Clients return the keys in their order. So the port shuffles the list, and if that is not enough, moves shown groups to it. Lookups that have shown the same versions share a list. If all forms are taken, it reuses one whose lookup has been answered, or else shares one, which only refuses more. No reply waits for another lookup any more.
 
-The seeded test `lookups_that_are_abandoned_repeated_and_equal_show_whole_transfers` found a flaw in our first version. Two lookups shared a list, the first one's repeated sequel was refused, and that dropped the second one's note. A refusal now drops a spent note first.
+The seeded test `lookups_that_are_abandoned_repeated_and_equal_show_whole_transfers` found a flaw in our first version. Two lookups shared a list, the first one's repeated sequel was refused, and that dropped the second one's note. Choosing which note a request had used went wrong again for lookups of different groups (bug 10903). So the port now only counts the requests of a list, and keeps all its notes while any may come.
 
 ## Slow lookups
 

@@ -22,7 +22,7 @@ use futures_util::task::AtomicWaker;
 use quorate_call::Library;
 use quorate_http2::{Connection as Wire, StreamId};
 use quorate_protocol::Instant;
-use quorate_transport::{Parting, read_parting, uptime};
+use quorate_transport::{Parting, has_unacknowledged, read_parting, uptime};
 use rustc_hash::FxHashMap;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
@@ -138,8 +138,10 @@ impl Original {
     /// this has the client pinged, so ask again.
     pub fn may_have_been_given_up(&self, Suspect(other, arrived): &Suspect) -> bool {
         let client = &self.client;
+        let has_reconnected = other.first_call.get().is_none_or(|&first| first > self.began);
         if let Some(socket) = client.socket.get() {
-            return read_parting(socket).is_some();
+            // Over a network, only the client may have heard of a break.
+            return read_parting(socket).is_some() || (has_reconnected && has_unacknowledged(socket));
         }
         if Arc::ptr_eq(client, other) || client.shown_at.load(SeqCst) >= arrived.0 {
             return false;
@@ -148,7 +150,6 @@ impl Original {
             client.task.wake();
         }
         // A silent client may only be paused. But a proxy can hide a break for long, and the copy then has a new connection.
-        let has_reconnected = other.first_call.get().is_none_or(|&first| first > self.began);
         (has_reconnected && !self.is_announced.load(SeqCst)) || uptime() < *arrived + HANGS_UP_WITHIN
     }
 }
@@ -194,7 +195,9 @@ impl Receipts {
             Some(parting) => parting == Parting::HavingReadAll,
             None => {
                 let closed = async { socket.shutdown().await.is_ok() && socket.read(&mut [0]).await.is_ok() };
-                timeout((sent + HANGS_UP_WITHIN).since(uptime()), closed).await.unwrap_or(true)
+                timeout((sent + HANGS_UP_WITHIN).since(uptime()), closed)
+                    .await
+                    .unwrap_or_else(|_| !has_unacknowledged(watched))
             }
         };
         self.settle(ONLY_CALL, is_read.then_some(Receipt::Read));

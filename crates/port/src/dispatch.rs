@@ -289,10 +289,27 @@ impl<B: Backend> Dispatcher<B> {
 
     pub(crate) async fn shed_if_asked(&self) {
         if self.backend.sheds_a_connection() {
-            self.connection.ask_to_end();
-            // The connection must hear of that before the answer, which then announces it.
-            tokio::task::yield_now().await;
+            self.end_with_the_answer().await;
         }
+    }
+
+    async fn end_with_the_answer(&self) {
+        self.connection.ask_to_end();
+        // The connection must hear of that before the answer, which then announces it.
+        tokio::task::yield_now().await;
+    }
+
+    /// libcurl and its like repeat an unanswered request only on a connection that they have used before, for whatever. So a caller
+    /// that may do so gets one request on each. A browser keeps its connection to the console.
+    fn must_end_after<T>(&self, request: &Request<T>) -> bool {
+        let headers = request.headers();
+        let is_console = || {
+            !request.uri().path().starts_with(rest::PREFIX)
+                && headers.text("user-agent").is_some_and(|it| it.starts_with("Mozilla/"))
+        };
+        self.backend.prevents_copies()
+            && Conduct::of(Library::of(headers), headers).resends == Resends::Perhaps
+            && !is_console()
     }
 
     /// Tells the connection's credit how a call has ended.
@@ -335,6 +352,22 @@ impl<B: Backend> Dispatcher<B> {
         waited: Option<Duration>,
         delivery: Option<&Delivery<'_>>,
     ) -> Response<Body> {
+        let (must_end, is_http2) = (self.must_end_after(&request), request.version() == Version::HTTP_2);
+        let mut response = self.answer_http(request, waited, delivery).await;
+        if must_end && is_http2 {
+            self.end_with_the_answer().await;
+        } else if must_end {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        response
+    }
+
+    async fn answer_http(
+        &self,
+        request: Request<impl Source>,
+        waited: Option<Duration>,
+        delivery: Option<&Delivery<'_>>,
+    ) -> Response<Body> {
         let (head, incoming) = request.into_parts();
         let is_foreign =
             B::ROUTES_FOREIGN_CALLS && rest::parse(&head).is_err_and(|why| why.code() == Code::Unimplemented);
@@ -345,16 +378,8 @@ impl<B: Backend> Dispatcher<B> {
                 rest::Encoding::of(request.headers()),
             );
             let observed = self.observe(method_of(request.uri().path()), request.headers());
-            // libcurl and its like repeat an unanswered request only on a connection that they have used before.
-            let must_close = request.version() != Version::HTTP_2
-                && self.backend.prevents_copies()
-                && Conduct::of(Library::of(request.headers()), request.headers()).resends == Resends::Perhaps;
             let answer = observed.answer(pin!(self.over_rest(request, waited, delivery)), failure).await;
-            let mut response = rest::respond(encoding, answer);
-            if must_close {
-                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-            }
-            return response;
+            return rest::respond(encoding, answer);
         }
         self.route(request).await.unwrap_or_else(|status| {
             let mut refusal = as_text(&status);

@@ -115,7 +115,7 @@ pub async fn accept_clients(
 ) {
     accept_until(
         listener,
-        (1, quorate_admission::Memory { mib: quorate_turn::memory::available_mib() }),
+        (1, quorate_admission::Memory { mib: quorate_turn::memory::available_mib() }, 1),
         (std::future::pending(), shutdown),
         MAX_DRAIN + MAX_LINGER,
         hand_over,
@@ -127,14 +127,14 @@ pub async fn accept_clients(
 /// it asks them all to end, and closes those that have not within `max_wait`. At the `dismissal` it only asks.
 pub async fn accept_until(
     mut listener: Listener,
-    (threads, memory): (usize, quorate_admission::Memory),
+    (threads, memory, files_each): (usize, quorate_admission::Memory, u64),
     (dismissal, shutdown): (impl Future<Output = ()>, impl Future<Output = ()>),
     max_wait: Duration,
     hand_over: impl Fn(Accepted),
 ) {
     // Half of the process's files are left for storage and peers.
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let connections = Connections::new(MAX_CONNECTIONS.min(files / 2) as usize, threads, memory);
+    let connections = Connections::new(MAX_CONNECTIONS.min(files / 2 / files_each) as usize, threads, memory);
     let (mut shutdown, unstarted) = (pin!(shutdown), Arc::new(Semaphore::new(MAX_UNSTARTED)));
     let mut dismissal = pin!(dismissal.fuse());
     let accept = async |listener: &mut Listener| {

@@ -42,7 +42,10 @@ pub use options::{Congestion, Copies, Options, Shape, TlsFiles, check_address, c
 pub use pem::{parse_certificates, parse_private_key};
 pub use readings::{Reading, Readings};
 pub use resolver::connect_to;
-pub use socket::{Backlog, Parting, connect, read_age, read_backlog, read_parting, read_path, read_silence};
+pub use socket::{
+    Backlog, Parting, connect, has_unacknowledged, read_age, read_backlog, read_parting, read_path,
+    read_silence,
+};
 pub use text::{clean_token, read_text, replace_text};
 pub use tls::{check_certificate, client_trusting};
 pub use uptime::{

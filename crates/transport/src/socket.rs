@@ -145,6 +145,11 @@ pub enum Parting {
     Abruptly,
 }
 
+/// Whether something that has been sent on a connection is not known to have reached the other machine.
+pub fn has_unacknowledged(socket: &impl AsRawFd) -> bool {
+    tcp_info(socket).is_none_or(|info| info.tcpi_unacked > 0)
+}
+
 /// How the other side has ended a connection that is still open on ours, if it has.
 pub fn read_parting(socket: &impl AsRawFd) -> Option<Parting> {
     const TCP_CLOSE: u8 = 7;

@@ -6,6 +6,8 @@ Each program makes three rounds of calls, and goes on after any error. A round p
 
 import collections
 import contextlib
+import ctypes
+import http.client
 import json
 import os
 import re
@@ -15,12 +17,13 @@ import struct
 import subprocess
 import sys
 import threading
+from pathlib import Path
 
 import hpack
 import pytest
 from google.cloud import datastore
 from test_copies import NODE, Gateway
-from test_kills import CACHE, CLIENTS, PROGRAMS
+from test_kills import CACHE, CLIENTS, PROGRAMS, wait_until
 
 ROUNDS = 3
 JAVA, PYTHON = [*PROGRAMS["java"][:-1], CLIENTS / "java/Steps.java"], [sys.executable, CLIENTS / "python/steps.py"]
@@ -125,3 +128,24 @@ def test_no_commit_applies_twice_and_only_the_expected_callers_repeat_one(target
         assert numbers[:ROUNDS] == list(range(ROUNDS)) and len(set(numbers)) == len(numbers), (caller, numbers)
         assert (proxy.calls["plain commit"] > ROUNDS) == CALLERS[caller][1], (caller, proxy.calls)
         assert not proxy.calls["begintransaction"] or numbers[-1] == 100 + ROUNDS - 1, (caller, numbers)
+
+
+def test_no_copy_applies_if_only_the_client_hears_of_the_break():
+    """A filter that takes no packet keeps the first connection open at the node, and its answer unacknowledged."""
+    key = {"path": [{"kind": "Box", "name": "one-sided"}, {"kind": "Message"}]}
+    body = json.dumps({"mode": "NON_TRANSACTIONAL", "mutations": [{"insert": {"key": key}}]})
+    first, second = connections = [http.client.HTTPConnection(NODE) for _ in range(2)]
+    first.connect()
+    take_nothing, attach_filter = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0)), 26
+    first.sock.setsockopt(socket.SOL_SOCKET, attach_filter, struct.pack("HP", 1, ctypes.addressof(take_nothing)))
+    client = datastore.Client(project="demo")
+    stored = lambda: len(list(client.query(kind="Message", ancestor=client.key("Box", "one-sided")).fetch()))
+    first.send(f"POST /v1/projects/demo:commit HTTP/1.1\r\nHost: {NODE}\r\nContent-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())
+    wait_until(stored)
+    # The node's table of connections shows that it has sent its answer.
+    ports = f":{first.sock.getsockname()[1]:04X} 01 "
+    wait_until(lambda: re.search(ports + "(?!00000000)", Path("/proc/net/tcp").read_text()))
+    second.request("POST", "/v1/projects/demo:commit", body, {"Content-Type": "application/json"})
+    assert (second.getresponse().status, stored()) == (504, 1)
+    for connection in connections:
+        connection.close()

@@ -70,7 +70,8 @@ pub async fn serve(
         services
             .post(accepted.registration.worker, |services| drop(spawn_local(services.attend(accepted, tls))));
     };
-    let size = (services.workers(), node.config().memory());
+    // To follow its answers, the port holds a connection's socket twice.
+    let size = (services.workers(), node.config().memory(), 1 + u64::from(copies.is_some()));
     tokio::select! {
         _ = accept_until(listener, size, (node.dismissal(), shutdown), MAX_LINGER, hand_over) => {}
         () = keep_certificate(&node, &tls) => {}

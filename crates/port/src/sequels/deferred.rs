@@ -25,7 +25,7 @@ use tonic::{Code, Status};
 
 use super::carried::{Carrier, last_note};
 use super::database_of;
-use super::notes::{MAX_SPENT, Note, Notes, Rival};
+use super::notes::{Note, Notes, Rival};
 use super::saved::Saved;
 use super::variants::{Deferring, Variant};
 use crate::Copies;
@@ -38,6 +38,8 @@ const PARTITION_FIELD: u32 = 1;
 const PATH_FIELD: u32 = 2;
 const NAMESPACE_FIELD: u32 = 4;
 
+/// So many equal lookups of an earlier process are awaited. Each can refuse one new lookup of just their deferred keys.
+const MAX_RECALLED: usize = 4;
 /// gRPC's clients take no larger reply.
 const MAX_REPLY: usize = 4 << 20;
 
@@ -74,7 +76,7 @@ pub fn keep_notes_with(copies: &Arc<Copies>) {
     let mut counts = HashMap::<_, usize>::new();
     for (list, note) in earlier {
         // Most have been answered, which the list does not say.
-        if *counts.entry((list, note.states)).and_modify(|it| *it += 1).or_default() < MAX_SPENT {
+        if *counts.entry((list, note.states)).and_modify(|it| *it += 1).or_default() < MAX_RECALLED {
             AWAITED.change(|all| all.add(list, note, Instant::now()));
         }
     }

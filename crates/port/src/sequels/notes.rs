@@ -9,8 +9,6 @@ use bytes::Bytes;
 pub const KEPT_FOR: Duration = Duration::from_secs(60);
 /// The answer to a sequel may be lost, and its library then asks again within this time.
 const KEPT_WHEN_SPENT: Duration = Duration::from_secs(10);
-/// A list that is given out again keeps so many spent notes. Each can refuse one new lookup of just those keys.
-pub const MAX_SPENT: usize = 4;
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 /// Beyond this, the oldest notes are dropped.
 const MAX_BYTES: usize = 16 << 20;
@@ -26,16 +24,28 @@ pub struct Note {
     pub states: u64,
 }
 
+/// The lookups that have deferred one list of keys. Nothing tells which of them a request continues, so their requests are only counted,
+/// and all their notes stay for as long as any may come.
+#[derive(Default)]
 struct Kept {
-    note: Note,
-    until: Instant,
-    /// A sequel has been answered for it.
-    is_spent: bool,
+    /// One for each set of states, and when it is dropped.
+    notes: Vec<(Note, Instant)>,
+    /// For each request that has yet to come, when it is given up. The newest go first, so that an abandoned one ends in its time.
+    awaited: Vec<Instant>,
+    /// So many have been answered, and may come again.
+    answered: usize,
+    /// The most that have been awaited at once, since none was. One break loses no more answers than that.
+    at_once: usize,
 }
 
 impl Kept {
     fn size(&self) -> usize {
-        self.note.content.len() + BYTES_PER_NOTE
+        self.notes.iter().map(|it| it.0.content.len() + BYTES_PER_NOTE).sum::<usize>()
+            + size_of_val(&self.awaited[..])
+    }
+
+    fn until(&self) -> Option<Instant> {
+        self.notes.iter().map(|it| it.1).max()
     }
 }
 
@@ -50,10 +60,10 @@ pub enum Rival {
     Awaited,
 }
 
-/// Those for each list of keys, with the oldest first.
+/// Those for each list of keys.
 #[derive(Default)]
 pub struct Notes {
-    lists: HashMap<u64, Vec<Kept>>,
+    lists: HashMap<u64, Kept>,
     /// They take no more than this.
     bytes: usize,
     swept: Option<Instant>,
@@ -65,25 +75,31 @@ impl Notes {
     }
 
     pub fn rival(&self, list: u64, note: &Note) -> Rival {
-        let others = self.lists.get(&list).into_iter().flatten().filter(|it| it.note.states != note.states);
-        let rivals = others.map(|it| if it.is_spent { Rival::Answered(it.until) } else { Rival::Awaited });
-        rivals.max().unwrap_or(Rival::None)
+        match self.lists.get(&list).filter(|kept| kept.notes.iter().any(|it| it.0.states != note.states)) {
+            Some(kept) => {
+                kept.until().filter(|_| kept.awaited.is_empty()).map_or(Rival::Awaited, Rival::Answered)
+            }
+            None => Rival::None,
+        }
     }
 
     pub fn add(&mut self, list: u64, note: Note, now: Instant) {
-        let (notes, kept) =
-            (self.lists.entry(list).or_default(), Kept { note, until: now + KEPT_FOR, is_spent: false });
-        self.bytes += kept.size();
-        let mut surplus = notes.iter().filter(|it| it.is_spent).count().saturating_sub(MAX_SPENT);
-        let is_surplus = |it: &mut Kept| {
-            it.is_spent
-                && (it.note.states != kept.note.states
-                    || surplus.checked_sub(1).map(|left| surplus = left).is_some())
-        };
-        notes.extract_if(.., is_surplus).for_each(drop);
-        notes.push(kept);
+        let (kept, until) = (self.lists.entry(list).or_default(), now + KEPT_FOR);
+        self.bytes += note.content.len() + BYTES_PER_NOTE;
+        if kept.awaited.is_empty() {
+            kept.notes.retain(|it| it.0.states == note.states);
+            (kept.answered, kept.at_once) = (if kept.notes.is_empty() { 0 } else { kept.answered }, 0);
+        }
+        match kept.notes.iter_mut().find(|it| it.0.states == note.states) {
+            Some(equal) => equal.1 = until,
+            None => kept.notes.push((note, until)),
+        }
+        kept.awaited.push(until);
+        kept.at_once = kept.at_once.max(kept.awaited.len());
         if self.bytes > MAX_BYTES {
-            let mut sizes = Vec::from_iter(self.lists.values().flatten().map(|it| (it.until, it.size())));
+            let each = self.lists.values().flat_map(|kept| &kept.notes);
+            let mut sizes =
+                Vec::from_iter(each.map(|(note, until)| (*until, note.content.len() + BYTES_PER_NOTE)));
             sizes.sort_unstable();
             let mut room = MAX_BYTES / 4 * 3;
             let overflows =
@@ -94,40 +110,47 @@ impl Notes {
     }
 
     fn drop_until(&mut self, time: Instant) {
-        self.lists.retain(|_, notes| {
-            notes.retain(|it| it.until > time);
-            !notes.is_empty()
+        self.lists.retain(|_, kept| {
+            kept.notes.retain(|it| it.1 > time);
+            kept.awaited.retain(|&until| until > time);
+            !kept.notes.is_empty()
         });
-        self.bytes = self.lists.values().flatten().map(Kept::size).sum();
+        self.bytes = self.lists.values().map(Kept::size).sum();
     }
 
-    /// The notes of different states, of which any may be that of a lookup for this list.
+    /// The notes of which any may be that of a lookup for this list.
     pub fn of(&mut self, list: u64, now: Instant) -> Vec<Bytes> {
         if self.swept.is_none_or(|swept| now >= swept + SWEEP_EVERY) {
             self.swept = Some(now);
             self.drop_until(now);
         }
-        let mut notes = Vec::from_iter(self.lists.get(&list).into_iter().flatten().map(|it| &it.note));
-        notes.sort_by_key(|it| it.states);
-        notes.dedup_by_key(|it| it.states);
-        notes.into_iter().map(|it| it.content.clone()).collect()
+        self.lists
+            .get(&list)
+            .into_iter()
+            .flat_map(|kept| &kept.notes)
+            .map(|it| it.0.content.clone())
+            .collect()
     }
 
-    /// Takes note that a request for this list has been answered. The oldest note stays longest, since that finds all that any other would.
+    /// Takes note that a request for this list has been answered.
     pub fn spend(&mut self, list: u64, now: Instant) {
-        if let Some(kept) =
-            self.lists.get_mut(&list).and_then(|notes| notes.iter_mut().rfind(|it| !it.is_spent))
-        {
-            (kept.is_spent, kept.until) = (true, now + KEPT_WHEN_SPENT);
+        let Some(kept) = self.lists.get_mut(&list).filter(|kept| !kept.awaited.is_empty()) else { return };
+        kept.awaited.pop();
+        kept.answered = kept.at_once.min(kept.answered + 1);
+        if kept.awaited.is_empty() {
+            kept.notes.iter_mut().for_each(|it| it.1 = now + KEPT_WHEN_SPENT);
         }
     }
 
     /// Takes note that one will not come again, because it has been refused, or because it carries its own note. It may have
-    /// been a repeated one, so a spent note goes first, and every lookup that has yet to ask still finds one.
+    /// been a repeated one, so those count first, and every lookup that has yet to ask still finds its note.
     pub fn close(&mut self, list: u64) {
-        let Some(notes) = self.lists.get_mut(&list) else { return };
-        notes.remove(notes.iter().rposition(|it| it.is_spent).unwrap_or(notes.len() - 1));
-        if notes.is_empty() {
+        let Some(kept) = self.lists.get_mut(&list) else { return };
+        match kept.answered {
+            0 => drop(kept.awaited.pop()),
+            _ => kept.answered -= 1,
+        }
+        if kept.answered == 0 && kept.awaited.is_empty() {
             self.lists.remove(&list);
         }
     }
@@ -159,10 +182,24 @@ mod tests {
     fn lookups_that_must_share_a_list_get_all_their_notes() {
         let (mut notes, now) = (Notes::default(), Instant::now());
         [1, 1, 2].into_iter().for_each(|states| notes.add(1, note(states), now));
-        for expected in [&["1", "2"][..], &["1"], &["1"], &[]] {
-            assert_eq!(notes.of(1, now), expected);
+        notes.spend(1, now);
+        notes.add(1, note(3), now);
+        for _ in 0..4 {
+            assert_eq!(notes.of(1, now + KEPT_WHEN_SPENT), ["1", "2", "3"]);
             notes.close(1);
         }
+        assert!(notes.is_empty());
+    }
+
+    #[test]
+    fn lookups_that_have_finished_in_turn_cause_one_refusal_at_most() {
+        let (mut notes, now) = (Notes::default(), Instant::now());
+        for _ in 0..7 {
+            notes.add(1, note(1), now);
+            notes.spend(1, now);
+        }
+        notes.close(1);
+        assert!(notes.is_empty());
     }
 
     #[test]

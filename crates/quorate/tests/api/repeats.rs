@@ -84,6 +84,13 @@ async fn a_node_refuses_exactly_the_commits_that_their_library_may_repeat_and_a_
         }
     }
     assert_eq!(Client::plain(node).get(None, &node.name).await.unwrap(), taken);
+    let stream = TcpStream::connect(&node.endpoint).await.unwrap();
+    let (mut calls, connection) = h2::client::handshake(stream).await.unwrap();
+    let request = ureq::http::Request::get(format!("http://{}/readyz", node.endpoint)).body(()).unwrap();
+    let (connection, reply) = (tokio::spawn(connection), calls.send_request(request, true).unwrap().0);
+    drop(reply.await.unwrap());
+    let ended = tokio::time::timeout(std::time::Duration::from_secs(25), connection).await;
+    assert!(ended.is_ok(), "an unknown caller keeps its connection over HTTP/2");
     for (at, library, expected) in [(node, "curl", false), (node, PYTHON, true), (gateway, "curl", true)] {
         assert_eq!(keeps_the_connection(at, library).await, expected, "{library}");
     }

@@ -210,3 +210,21 @@ async fn a_lookup_that_would_leave_its_transaction_is_refused_at_its_first_reque
     assert_eq!(replies(RUBY, false, 2).await, Ok(vec![2]), "the refusal leaves nothing behind");
     assert_eq!(replies("gl-php/8.2.7 gccl/2.4.3", true, 10).await, Ok(vec![4, 4, 2]));
 }
+
+#[tokio::test]
+async fn a_small_reply_in_a_transaction_defers_no_keys_however_much_it_has_read() {
+    let folder = TempDir::new().unwrap();
+    let server = Server::start(folder.path(), &["--memory"]);
+    let client = Client::new(&server.address);
+    client.commit(None, vec![put_noise(1, 1, 1_000_000)]).await.unwrap();
+    let request = pb::LookupRequest {
+        project_id: "test".into(),
+        read_options: Some(pb::ReadOptions {
+            consistency_type: Some(ConsistencyType::Transaction(client.begin().await.unwrap())),
+        }),
+        keys: vec![key(&[("Idle", 1), ("Part", 1)]); 300],
+        property_mask: Some(pb::PropertyMask { paths: vec!["absent".into()] }),
+        ..Default::default()
+    };
+    assert_eq!(connect(&server.address).lookup(request).await.unwrap().into_inner().deferred.len(), 0);
+}

@@ -51,3 +51,20 @@ async fn a_single_node_starts_although_a_power_cut_has_damaged_its_list() {
     let server = Server::start(folder.path(), &[]);
     Program::new(&server.address, GO).count(1).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_single_nodes_connections_leave_files_for_its_store() {
+    let mut command = Command::new("sh");
+    command.args(["-c", r#"ulimit -n 512; exec "$0" serve --memory --listen 127.0.0.1:0"#, BINARY]);
+    let mut server = command.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let first = BufReader::new(server.stdout.take().unwrap()).lines().next_line().await.unwrap().unwrap();
+    let mut connections = Vec::new();
+    for _ in 0..200 {
+        let mut socket = tokio::net::TcpStream::connect(first.rsplit(' ').next().unwrap()).await.unwrap();
+        _ = socket.write_all(b"GET /livez HTTP/1.1\r\nHost: localhost\r\n\r\n").await;
+        _ = socket.read(&mut [0; 500]).await;
+        connections.push(socket);
+    }
+    let files = std::fs::read_dir(format!("/proc/{}/fd", server.id().unwrap())).unwrap().count();
+    assert!(files < 2 * connections.len(), "it has {files} files");
+}
