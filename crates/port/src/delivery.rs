@@ -10,8 +10,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
@@ -19,6 +18,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures_util::task::AtomicWaker;
+use parking_lot::Mutex;
 use quorate_call::Library;
 use quorate_http2::{Connection as Wire, StreamId};
 use quorate_protocol::Instant;
@@ -63,8 +63,8 @@ pub struct Receipts {
 /// What other connections, on any thread, can find out about this one's client.
 #[derive(Default)]
 struct Client {
-    /// Over HTTP/1.1, which has no pings.
-    socket: OnceLock<OwnedFd>,
+    /// Over HTTP/1.1, which has no pings. It is taken out before it closes. A duplicate would halve the connections that a process can have.
+    socket: OnceLock<Mutex<Option<RawFd>>>,
     /// When the last ping that it has answered was made, by the boot clock.
     shown_at: AtomicU64,
     /// Somebody waits for that to reach this time.
@@ -141,7 +141,7 @@ impl Original {
         let has_reconnected = other.first_call.get().is_none_or(|&first| first > self.began);
         if let Some(socket) = client.socket.get() {
             // Over a network, only the client may have heard of a break.
-            return read_parting(socket).is_some() || (has_reconnected && has_unacknowledged(socket));
+            return socket.lock().as_ref().is_none_or(|it| read_parting(it).is_some() || (has_reconnected && has_unacknowledged(it)));
         }
         if Arc::ptr_eq(client, other) || client.shown_at.load(SeqCst) >= arrived.0 {
             return false;
@@ -180,17 +180,26 @@ impl Receipts {
     }
 }
 
+/// It must be dropped before its socket.
+pub struct Watching(Arc<Client>);
+
+impl Drop for Watching {
+    fn drop(&mut self) {
+        self.0.socket.get().and_then(|socket| socket.lock().take());
+    }
+}
+
 /// Over HTTP/1.1.
 impl Receipts {
-    pub fn watch(&self, socket: impl AsFd) -> io::Result<()> {
-        _ = self.client.socket.set(socket.as_fd().try_clone_to_owned()?);
-        Ok(())
+    pub fn watch(&self, socket: &impl AsRawFd) -> Watching {
+        _ = self.client.socket.set(Some(socket.as_raw_fd()).into());
+        Watching(self.client.clone())
     }
 
     /// Call it when every answer has been written, and no request will follow. Our side must still be open.
     pub async fn conclude(&self, mut socket: impl AsyncRead + AsyncWrite + Unpin) {
         let sent = self.awaited.borrow().get(&ONLY_CALL).and_then(|it| it.sent);
-        let Some((sent, watched)) = sent.zip(self.client.socket.get()) else { return };
+        let Some((sent, ref watched)) = sent.zip(self.client.socket.get().and_then(|it| *it.lock())) else { return };
         let is_read = match read_parting(watched) {
             Some(parting) => parting == Parting::HavingReadAll,
             None => {

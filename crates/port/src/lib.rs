@@ -115,7 +115,7 @@ pub async fn accept_clients(
 ) {
     accept_until(
         listener,
-        (1, quorate_admission::Memory { mib: quorate_turn::memory::available_mib() }, 1),
+        (1, quorate_admission::Memory { mib: quorate_turn::memory::available_mib() }),
         (std::future::pending(), shutdown),
         MAX_DRAIN + MAX_LINGER,
         hand_over,
@@ -127,14 +127,14 @@ pub async fn accept_clients(
 /// it asks them all to end, and closes those that have not within `max_wait`. At the `dismissal` it only asks.
 pub async fn accept_until(
     mut listener: Listener,
-    (threads, memory, files_each): (usize, quorate_admission::Memory, u64),
+    (threads, memory): (usize, quorate_admission::Memory),
     (dismissal, shutdown): (impl Future<Output = ()>, impl Future<Output = ()>),
     max_wait: Duration,
     hand_over: impl Fn(Accepted),
 ) {
     // Half of the process's files are left for storage and peers.
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let connections = Connections::new(MAX_CONNECTIONS.min(files / 2 / files_each) as usize, threads, memory);
+    let connections = Connections::new(MAX_CONNECTIONS.min(files / 2) as usize, threads, memory);
     let (mut shutdown, unstarted) = (pin!(shutdown), Arc::new(Semaphore::new(MAX_UNSTARTED)));
     let mut dismissal = pin!(dismissal.fuse());
     let accept = async |listener: &mut Listener| {
@@ -205,10 +205,7 @@ async fn greet<B: Backend>(
     let opened = std::time::Instant::now() - dispatcher.arrivals.waited().unwrap_or_default();
     // HTTP/2 opens with "PRI", and no HTTP/1.1 method that we serve begins as that does.
     let is_http2 = opening == *b"PR";
-    let watch = |socket: &TcpStream, is_http2: bool| {
-        (is_http2 || !dispatcher.backend.follows_answers() || dispatcher.receipts.watch(socket).is_ok())
-            .then_some(())
-    };
+    let watch = |socket: &TcpStream, is_http2: bool| (!is_http2 && dispatcher.backend.follows_answers()).then(|| dispatcher.receipts.watch(socket));
     let has_read_all = |socket: &TcpStream| read_parting(socket) == Some(Parting::HavingReadAll);
     let mut socket = Watched { socket, arrivals: dispatcher.arrivals.clone() };
     match tls {
@@ -216,7 +213,7 @@ async fn greet<B: Backend>(
             if let Ok(Ok(mut socket)) = timeout(HANDSHAKE, tls.accept(socket)).await {
                 dispatcher.is_encrypted.set(true);
                 let is_http2 = socket.get_ref().1.alpn_protocol() == Some(ALPN_HTTP2);
-                watch(&socket.get_ref().0.socket, is_http2)?;
+                let _watching = watch(&socket.get_ref().0.socket, is_http2);
                 Box::pin(converse(&mut socket, is_http2, opened, dispatcher)).await;
                 // Many clients close their socket without ending TLS first, which looks like a break from above.
                 if dispatcher.receipts.awaited() > 0 && has_read_all(&socket.get_ref().0.socket) {
@@ -225,7 +222,7 @@ async fn greet<B: Backend>(
             }
         }
         _ => {
-            watch(&socket.socket, is_http2)?;
+            let _watching = watch(&socket.socket, is_http2);
             let ending = Box::pin(converse(&mut socket, is_http2, opened, dispatcher)).await;
             if let Some(Ending::Left) = ending
                 && has_read_all(&socket.socket)

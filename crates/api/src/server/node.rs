@@ -70,8 +70,7 @@ pub async fn serve(
         services
             .post(accepted.registration.worker, |services| drop(spawn_local(services.attend(accepted, tls))));
     };
-    // To follow its answers, the port holds a connection's socket twice.
-    let size = (services.workers(), node.config().memory(), 1 + u64::from(copies.is_some()));
+    let size = (services.workers(), node.config().memory());
     tokio::select! {
         _ = accept_until(listener, size, (node.dismissal(), shutdown), MAX_LINGER, hand_over) => {}
         () = keep_certificate(&node, &tls) => {}
