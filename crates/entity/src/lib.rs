@@ -95,7 +95,8 @@ pub use index::{
 pub use key::{Scope, describe, group_of, is_reserved, tenant_of};
 pub use layout::GROUP_KIND;
 pub use layout::{
-    HEAD as HEAD_ROW, UNDO as UNDO_ROW, is_busy, is_entity, is_never_replaced, is_replicated, kind_of_row,
+    DELETIONS as DELETIONS_ROW, HEAD as HEAD_ROW, UNDO as UNDO_ROW, is_busy, is_entity, is_never_replaced,
+    is_replicated, kind_of_row,
 };
 pub use limits::MAX_ENCODED_ENTITY_BYTES;
 pub use message::wire::put_bytes;

@@ -41,6 +41,9 @@ pub(crate) struct Env {
     pub owners: crate::owners::Owners,
     /// Whether the groups that are catching up held too many entries between them, when that was last measured.
     pub is_short_of_memory: bool,
+    pub room_for_copies: crate::RoomForCopies,
+    /// Whether a copy has waited for room since the caller last asked.
+    pub has_waited_for_room: bool,
     pub unapplied_shares: UnappliedShares,
     /// What [`Host::set_date`](crate::Host::set_date) was last told, and when.
     pub date: Option<(u64, Instant)>,

@@ -6,8 +6,8 @@
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use quorate_entity::HEAD_ROW;
-use quorate_entity::due::{Finding, List, entry_for, is_for_expiry};
+use quorate_entity::due::{Finding, List, entry_for, entry_for_erasure, is_for_expiry};
+use quorate_entity::{DELETIONS_ROW, HEAD_ROW, shows_erasure};
 use quorate_protocol::{GroupId, Shard};
 
 use crate::engine::layout;
@@ -61,7 +61,8 @@ impl Memory {
         record: &GroupRecord,
         changes: Option<(&ChangedKeys, &RowEdits)>,
     ) -> u64 {
-        let head = || record.get(HEAD_ROW).or_else(|| changes?.1.get(HEAD_ROW).ok()??.open().ok()?);
+        let row = |key: &[u8]| record.get(key).or_else(|| changes?.1.get(key).ok()??.open().ok()?);
+        let head = || row(HEAD_ROW);
         let mut last = None;
         let has_expiry = changes.is_none() && self.catalog.has_expiry();
         let enter = |(list, second)| match last.replace((list, second)) == Some((list, second)) {
@@ -83,9 +84,14 @@ impl Memory {
                 .map(enter)
                 .sum();
         };
+        let is_erasure =
+            |&(key, _): &(&[u8], bool)| key == DELETIONS_ROW && shows_erasure((key, row(key).as_deref()));
+        let erasure =
+            keys.iter().find(is_erasure).map(|_| (List::Deletions, entry_for_erasure(group, head())));
         keys.iter()
             .filter(|&(_, is_put)| is_put)
             .filter_map(|(key, _)| entry_for(group, key, head))
+            .chain(erasure)
             .map(enter)
             .sum()
     }
@@ -153,6 +159,12 @@ impl Store {
         Ok(has_work)
     }
 
+    /// Enters a group whose work is known to go on. It never waits for the disk.
+    pub fn enter_due(&self, due: Due) {
+        let bytes = self.parts.memory_of(due.group).enter(due);
+        self.parts.usage.add(Class::Heavy, bytes as i64, Duration::ZERO);
+    }
+
     /// Enters all of a shard's groups in [`List::Deletions`], unless that has been done. Earlier releases have kept no list, so call
     /// it only once none of them can open the store. It may wait for the disk.
     pub fn list_old_groups(&self, shard: Shard) -> Result<()> {
@@ -167,8 +179,7 @@ impl Store {
         })?;
         for group in groups {
             parts.usage.wait_for_room(Class::Heavy, &parts.engine)?;
-            let bytes = parts.memory_of(group).enter(Due { list: List::Deletions, second: 0, group });
-            parts.usage.add(Class::Heavy, bytes as i64, Duration::ZERO);
+            self.enter_due(Due { list: List::Deletions, second: 0, group });
         }
         parts.memory_of(first).list(shard, vec![HAS_OLD_GROUPS], true);
         Ok(())

@@ -14,13 +14,14 @@ use crate::engine::settings::Settings;
 use crate::engine::tuning::Tuning;
 use crate::engine::{Engine, Purpose, manifest, settings};
 use crate::folder::Folder;
+use crate::maintenance::space::MAX_LEFT_BYTES;
 use crate::memory::Memory;
 use crate::parts::Parts;
 use crate::transfer::install;
 use crate::vote_log::recover::{self, BadBlocks};
 use crate::vote_log::segments::SegmentLog;
 use crate::vote_log::{self, Cut};
-use crate::{Error, Options, Result, checkpoint, replay, version};
+use crate::{DiskSpace, Error, Options, Result, checkpoint, replay, version};
 
 /// Everything in the result is durable, because what is replayed goes into a checkpoint.
 pub fn open(folder: &Folder, tuning: &Tuning, options: &Options) -> Result<(Parts, Vec<Saved>)> {
@@ -79,6 +80,10 @@ fn reopen(folder: &Folder, tuning: &Tuning, options: &Options, lock: File, marke
     // Compaction begins at once, so it must not have to wait for its settings.
     let settings =
         settings::initial(version, folder.bytes().saturating_sub(segments.bytes()), options.cache_bytes);
+    // On a full disk, the checkpoint below needs what little there is. The first round of tidying lets compactions have more.
+    if settings::is_packed_at(version) && DiskSpace::of(&state)?.size > 0 {
+        tuning.pacer.leave_free(state.clone(), MAX_LEFT_BYTES);
+    }
     let db = DB::open_cf_descriptors(&tuning.state()?, &state, families(tuning, &settings))?;
     let parts = Parts::load(
         Engine::new(db, folder, tuning, Purpose::Serving, Some(lock)).opened_at(version),

@@ -11,12 +11,12 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use quorate_protocol::GroupId;
+use quorate_protocol::{GroupId, RoomForCopies};
 use quorate_turn::chores;
 
-use crate::Result;
 use crate::maintenance::LEAST_LOG_BYTES;
 use crate::parts::Parts;
+use crate::{Result, Store};
 
 /// Whatever it has been told, a store keeps this much in reserve, or one in so many parts of a small disk.
 const LEAST_RESERVE_BYTES: u64 = 128 << 20;
@@ -27,6 +27,10 @@ const MAX_UNDO_BYTES: u64 = 1 << 30;
 const UNDO_WAITS_FOR: Duration = Duration::from_secs(10);
 /// One that waits is offered more often than this.
 const OFFERED_WITHIN: Duration = Duration::from_secs(20);
+/// A copy that waits says so more often than this.
+const COPIES_ASK_WITHIN: Duration = Duration::from_secs(5);
+/// In this time a store that is short of room takes a checkpoint, lets its snapshots go, and compacts.
+const DELETING_TURN: Duration = Duration::from_secs(20);
 
 /// The bytes of a file system. One that does not say has a size of zero.
 #[derive(Clone, Copy)]
@@ -66,6 +70,10 @@ pub struct Account {
     reserved: Mutex<u64>,
     /// The groups whose next entries have found no room for their undo rows, with the first and the last time.
     waiting: Mutex<HashMap<GroupId, [Instant; 2]>>,
+    /// When the present turn of [`may_delete_rows`] began, and what was free then.
+    deleting: Mutex<Option<(Instant, u64)>>,
+    /// As last measured, and when a copy has last waited for more.
+    copies: Mutex<(RoomForCopies, Option<Instant>)>,
 }
 
 /// Room that no other work is given while this is held.
@@ -120,6 +128,21 @@ pub fn has_room(parts: &Parts, purpose: Purpose) -> bool {
     available(parts, purpose) > *parts.room.reserved.lock()
 }
 
+/// Whether the disk is short of room, or is about to be.
+pub fn is_tight(parts: &Parts) -> bool {
+    parts.is_short_of_room.load(SeqCst) || !has_room(parts, Purpose::Growing)
+}
+
+/// Whether more of an index's rows may be deleted now. A deletion takes room until compaction has brought it to its row. So on a full
+/// disk they come in turns, each of which uses up at most a quarter of what is left.
+pub fn may_delete_rows(parts: &Parts) -> bool {
+    let Ok(disk) = DiskSpace::of(&parts.engine.folder.state()) else { return true };
+    let (free, mut turn) = (disk.free.saturating_sub(parts.usage.bytes()), parts.room.deleting.lock());
+    turn.take_if(|(began, before)| began.elapsed() > DELETING_TURN || free > *before);
+    let (_, before) = *turn.get_or_insert((Instant::now(), free));
+    free >= before - before / 4
+}
+
 /// Reserves room for work that is of no use unless all of it is done.
 pub fn reserve(parts: &Parts, purpose: Purpose, bytes: u64) -> Option<Reservation<'_>> {
     let (available, mut reserved) = (available(parts, purpose), parts.room.reserved.lock());
@@ -153,8 +176,34 @@ pub fn note_applied(parts: &Parts, group: GroupId) {
     parts.room.waiting.lock().remove(&group);
 }
 
-/// Has `quorate status` name a group whose entry has waited for long.
+/// Measures the room for peers' states. A shard that the node is to take over can wait, but its own must keep up.
+pub fn measure_for_copies(parts: &Parts) -> RoomForCopies {
+    let room = match () {
+        _ if has_room(parts, Purpose::Growing) => RoomForCopies::Any,
+        _ if has_room(parts, Purpose::KeepingUp) => RoomForCopies::Own,
+        _ => RoomForCopies::None,
+    };
+    parts.room.copies.lock().0 = room;
+    room
+}
+
+impl Store {
+    /// For which copies of peers' states the disk has room. It never waits for the disk.
+    pub fn room_for_copies(&self) -> RoomForCopies {
+        self.parts.room.copies.lock().0
+    }
+
+    /// Says that a copy waits for more than that. It never waits for the disk.
+    pub fn note_waiting_copy(&self) {
+        self.parts.room.copies.lock().1 = Some(Instant::now());
+    }
+}
+
+/// Has `quorate status` say what waits for room.
 pub fn report_waits(parts: &Parts) {
+    let is_copy_waiting = parts.room.copies.lock().1.is_some_and(|at| at.elapsed() < COPIES_ASK_WITHIN);
+    let why = "the disk has no room for them, so they wait. Delete data, grow the disk, or add nodes";
+    chores::note("copying groups from other regions", if is_copy_waiting { Err(why) } else { Ok(()) });
     let mut waiting = parts.room.waiting.lock();
     waiting.retain(|_, [_, last]| last.elapsed() < OFFERED_WITHIN);
     let stuck = waiting.iter().find(|(_, [first, last])| *last - *first >= UNDO_WAITS_FOR);

@@ -446,6 +446,9 @@ impl Worker {
             driver.act(|host, _| {
                 host.set_saturated(is_saturated);
                 host.set_link_state(link_state);
+                if host.set_room_for_copies(self.shared.store.room_for_copies()) {
+                    self.shared.store.note_waiting_copy();
+                }
                 host.set_vigour(vigour);
                 host.set_windows(catch_up, demand);
             });

@@ -15,8 +15,6 @@ use quorate_worker::WarmReply;
 use rustc_hash::FxBuildHasher;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// A larger answer is rarely asked for twice, and would push out many small ones.
-const MAX_REPLY_BYTES: usize = 16 << 10;
 /// What the cache and the allocator take for each read beside its parts, at most.
 const OVERHEAD_BYTES: usize = 512;
 /// A read that has not been answered for this long is dropped within as long again. So is what it has of an erased group.
@@ -37,7 +35,7 @@ impl KeptRead {
     /// An answer that depends on more than the group's state, such as a query's explanation, is made anew each time.
     fn trim(&mut self) {
         let is_of_its_state = self.read.is_lookup() || self.read.is_cacheable();
-        self.last.take_if(|it| !is_of_its_state || it.reply.body.len() > MAX_REPLY_BYTES);
+        self.last.take_if(|it| !is_of_its_state || it.reply.body.len() > WarmReply::MAX_KEPT_BYTES);
     }
 }
 
@@ -46,7 +44,7 @@ struct BySize;
 
 impl Weighter<u64, KeptRead> for BySize {
     fn weight(&self, _: &u64, kept: &KeptRead) -> u64 {
-        // A reply's buffer may have grown to twice its length.
+        // The allocator rounds a reply's buffer up, and keeps some of what has been freed beside it.
         (kept.bytes + kept.last.as_ref().map_or(0, |it| 2 * it.reply.body.len())) as u64
     }
 }

@@ -172,11 +172,7 @@ impl Look {
         let mut soonest = Finding::Nothing;
         for held in indexes_for_expiry(rows)? {
             each_by_time(rows, &held, |time, row| {
-                soonest = match (soonest, self.for_first(rows, policies, &held.index, time, row)?) {
-                    (Finding::Later(one), Finding::Later(other)) => Finding::Later(one.min(other)),
-                    (Finding::Work, _) => Finding::Work,
-                    (_, found) => found,
-                };
+                soonest = soonest.or(self.for_first(rows, policies, &held.index, time, row)?);
                 Ok(ControlFlow::Break(()))
             })?;
         }
@@ -234,6 +230,11 @@ impl Look {
 }
 
 impl Expired {
+    /// Whether more entities may have expired than these.
+    pub fn is_full(&self) -> bool {
+        self.commits.len() == MAX_COMMITS
+    }
+
     /// Adds the delete of an entity, unless there is no room for it.
     fn add(&mut self, entity: Stored) -> Result<bool, Corrupt> {
         if self.commits.last().is_none_or(|last| last.len() == COMMIT_ENTITIES || self.bytes >= COMMIT_BYTES)

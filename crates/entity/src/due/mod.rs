@@ -12,13 +12,17 @@ pub(crate) use expiry::expiry_row;
 pub use expiry::{Expired, Policies, Policy, is_for_expiry};
 use quorate_protocol::GroupId;
 
-use crate::head::HeadVersion;
-use crate::write::{forgettable_from, oldest_deletion};
+use crate::head::{Head, HeadVersion};
+use crate::write::{OUTCOMES_LAST, erased_at, forgettable_from, oldest_deletion};
 use crate::{Rows, layout};
 
 const SECOND: u64 = 1_000_000;
 /// A group's deletions are tidied at most once in this many seconds, which are about six days.
 const TIDY_STEP: Step = Step(19);
+/// An erased group's outcomes are forgotten at most once in about a minute.
+const OUTCOME_STEP: Step = Step(6);
+/// A group that is still written this long after its erasure has had its earlier outcomes forgotten by those writes.
+const IN_USE_AGAIN_AFTER: u64 = 86_400 * SECOND;
 /// A region leaves a group's work to the one before it for no less and no longer than these many seconds.
 const STAGGER: [u64; 2] = [2, 600];
 
@@ -82,6 +86,42 @@ impl Look {
         let due = oldest_deletion(rows)?.map(|it| TIDY_STEP.round_up(forgettable_from(it), self.group));
         Ok(due.map_or(Finding::Nothing, |second| self.at(second, TIDY_STEP)))
     }
+
+    /// The same for the outcomes of an erased group, whose errors may name keys. Only a commit forgets those, and nobody else may ever
+    /// write the group. They go by the cluster's `running` time.
+    pub fn for_outcomes<R: Rows>(self, rows: &R, running: u64) -> Result<Finding, R::Error> {
+        let erased = erased_at(rows)?;
+        let head = if erased > 0 { Head::load(rows)? } else { None };
+        let Some((from, head)) = head.and_then(|head| Some((head.dedup.expires_from()?, head))) else {
+            return Ok(Finding::Nothing);
+        };
+        if from > running && head.version > erased.saturating_add(IN_USE_AGAIN_AFTER) {
+            return Ok(Finding::Nothing);
+        }
+        let due = self.now.saturating_add(from).saturating_sub(running);
+        Ok(self.at(
+            if from > running { OUTCOME_STEP.round_up(due, self.group) } else { due / SECOND },
+            OUTCOME_STEP,
+        ))
+    }
+}
+
+impl Finding {
+    /// The more urgent of two.
+    #[must_use]
+    pub fn or(self, other: Finding) -> Finding {
+        match (self, other) {
+            (Finding::Later(one), Finding::Later(other)) => Finding::Later(one.min(other)),
+            (Finding::Work, _) | (_, Finding::Nothing) => self,
+            _ => other,
+        }
+    }
+}
+
+/// The second for which a group is entered in [`List::Deletions`] when it is erased, by the value of its head's row if that is at hand.
+pub fn entry_for_erasure(group: GroupId, head: Option<impl AsRef<[u8]>>) -> u64 {
+    let head = head.and_then(|head| HeadVersion::decode(head.as_ref()).ok());
+    head.map_or(0, |it| OUTCOME_STEP.round_up(it.version.saturating_add(OUTCOMES_LAST), group))
 }
 
 /// The entry that a group needs once the row with this key has been put. `head` gives the value of its head's row, if that is at hand.

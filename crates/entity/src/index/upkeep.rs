@@ -22,20 +22,25 @@ pub fn upkeep<R: Rows>(
     catalog: &Catalog,
     wanted: Option<&Index>,
 ) -> Result<Option<Changes>, R::Error> {
-    upkeep_within(rows, catalog, wanted, |_| true)
+    upkeep_within(rows, catalog, wanted, |_| true, |_| false)
 }
 
-/// The same, but it builds only the indexes that it `may_build`, and writes nothing for the sake of the others. Dropped indexes
-/// come first, since they make room.
+/// The same, but it builds only the indexes that it `may_build`, and writes nothing for the sake of the others. Of those that must
+/// `give_way`, it deletes what has been built. Deleting comes first, since it makes room.
 pub fn upkeep_within<R: Rows>(
     rows: &R,
     catalog: &Catalog,
     wanted: Option<&Index>,
     may_build: impl Fn(&Index) -> bool,
+    give_way: impl Fn(&Index) -> bool,
 ) -> Result<Option<Changes>, R::Error> {
     let Some(mut head) = Head::load(rows)? else { return Ok(None) };
     let before = head.encode();
     enlist(rows, &mut head.indexes, catalog, wanted)?;
+    let is_begun = |held: &GroupIndex| held.state.kept().is_some_and(|(next, _)| next != Some(&[]));
+    for held in head.indexes.iter_mut().filter(|held| is_begun(held) && give_way(&held.index)) {
+        held.state = State::DROPPED;
+    }
 
     let mut changes = Changes::new();
     let is_next = |held: &GroupIndex| held.state.ready().is_none() && may_build(&held.index);

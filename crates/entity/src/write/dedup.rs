@@ -19,6 +19,8 @@ const MINUTE: u64 = 60_000_000;
 const KEEP: u64 = 30 * MINUTE;
 /// Outcomes that have rows of their own are kept this much longer, so that one scan deletes several.
 const SLACK: u64 = 2 * MINUTE;
+/// A transaction forgets outcomes that are older than this.
+pub(crate) const OUTCOMES_LAST: u64 = KEEP + SLACK;
 /// The most rows that one transaction deletes.
 const MAX_SWEPT: usize = 32;
 /// A scan reads the outcomes that it steps over, and one of them can have megabytes.
@@ -50,6 +52,12 @@ impl DedupTable {
     pub(crate) fn end(&self) -> u64 {
         let stamps = self.inline.iter().map(|(begun, _)| begun).chain(self.spilled.map(|(_, newest)| newest));
         stamps.map(|begun| begun + 1).fold(self.floor, u64::max)
+    }
+
+    /// The stamp from which on a transaction's beginning makes it forget some outcome, if it has any.
+    pub(crate) fn expires_from(&self) -> Option<u64> {
+        let stamps = self.inline.iter().map(|(begun, _)| begun).chain(self.spilled.map(|(oldest, _)| oldest));
+        stamps.min().map(|begun| begun.saturating_add(OUTCOMES_LAST + 1))
     }
 
     /// How many of the transactions with the last three short outcomes have begun since this stamp.

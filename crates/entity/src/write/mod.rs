@@ -23,6 +23,7 @@ pub use budget::{Budget, Interrupt, Work};
 pub(crate) use commit::is_referral;
 pub use commit::{Commit, Dealing, Format, dealing, proposed_entities, shared_version};
 pub use dedup::DedupTable;
+pub(crate) use dedup::OUTCOMES_LAST;
 pub use deletions::tidy::{forgettable_from, oldest_deletion};
 pub use deletions::{DeletionPage, KEPT_DAYS, MAX_DELETIONS, deleted_since, erased_at, shows_erasure};
 pub use editor::{Editor, decode_property};

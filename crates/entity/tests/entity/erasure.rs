@@ -281,3 +281,28 @@ fn an_idle_group_forgets_exactly_the_deletions_that_have_had_their_time() {
         );
     }
 }
+
+#[test]
+fn an_erased_group_is_tidied_until_no_outcome_names_a_key() {
+    let mut replica = Replica::default();
+    let contact = "User/ada/Contact/secret";
+    for number in 0..200 {
+        version(commit(&mut replica, Format::Six, START + number, [upsert(contact, &[])]));
+    }
+    commit(&mut replica, Format::Six, START + 200, [crate::build::insert(contact, &[])]);
+    let look = |now| Look { group: GroupId::default(), now, rank: 0 };
+    assert_eq!(look(START + DAY).for_outcomes(&replica.rows, START + DAY), Ok(Finding::Nothing));
+    version(commit(&mut replica, Format::Six, START + 201, [delete(contact), delete(ORDER)]));
+    assert!(has_a_secret(&replica));
+
+    let mut now = START + SECOND;
+    loop {
+        match look(now).for_outcomes(&replica.rows, now).unwrap() {
+            Finding::Nothing => break,
+            Finding::Later(second) => now = second * SECOND,
+            Finding::Work => drop(replica.apply(&[Commit::tidy(id(replica.applied.0), now, now).into_txn()])),
+        }
+        assert!(now < START + 35 * 60 * SECOND && replica.applied.0 < 300);
+    }
+    assert!(!has_a_secret(&replica));
+}

@@ -11,11 +11,11 @@ use std::time::{Duration, Instant};
 use futures_util::{StreamExt, stream};
 use prometheus::{IntCounterVec, register_int_counter_vec};
 use quorate_cluster::{Clocks, ClusterMap, Expiry, Present, SYSTEM_GROUP};
-use quorate_entity::due::{List, Look, Policies};
+use quorate_entity::due::{Finding, List, Look, Policies};
 use quorate_entity::{Commit, Outcome, ReadSet};
 use quorate_protocol::version::Feature;
 use quorate_protocol::{GroupId, Shard, TxnId};
-use quorate_storage::Store;
+use quorate_storage::{Due, Store};
 use quorate_turn::chores;
 use quorate_worker::{CommitRequest, Worker};
 
@@ -30,6 +30,8 @@ const TEST_VARIABLE: &str = "QUORATE_TEST_TIDY_AT_ONCE";
 /// A round takes so many entries from the lists, and works on so many groups at a time.
 const ENTRIES_AT_ONCE: usize = 2048;
 const GROUPS_AT_ONCE: usize = 64;
+/// One step forgets only a few outcomes, so a group gets up to so many in a round.
+const TIDIES_AT_ONCE: usize = 32;
 /// A group that has work is looked at again after so many seconds.
 const RETRY_SECONDS: u64 = 5;
 /// A delete gets its slot no later than this after the current read of its policy has begun. That read is repeated after a second.
@@ -53,6 +55,8 @@ struct Round {
     /// Each with its time.
     lists: Vec<(List, u64)>,
     policies: Policies,
+    /// The cluster's running time.
+    running: u64,
 }
 
 impl Round {
@@ -79,7 +83,9 @@ impl Round {
                     let look = Look { group: due.group, now, rank };
                     let has_work = store.review(due, now / SECOND + RETRY_SECONDS, |view| match list {
                         List::Expiry => look.for_expiry(view, &self.policies),
-                        List::Deletions => look.for_deletions(view),
+                        List::Deletions => {
+                            Ok(look.for_deletions(view)?.or(look.for_outcomes(view, self.running)?))
+                        }
                     })?;
                     work.extend((has_work && seen.insert(due.group)).then_some((list, due.group)));
                     left -= 1;
@@ -129,11 +135,12 @@ impl Membership {
         let working = stream::iter(work).map(|(list, group)| async move {
             match list {
                 List::Expiry => self.expire(group, mandate).await,
-                List::Deletions => self.tidy(group).await,
+                List::Deletions => self.tidy(group).await.map(|()| false),
             }
         });
-        let mut failures: Vec<Error> =
-            working.buffer_unordered(GROUPS_AT_ONCE).filter_map(async |it| it.err()).collect().await;
+        let endings: Vec<Result<bool, Error>> = working.buffer_unordered(GROUPS_AT_ONCE).collect().await;
+        let has_more = has_more || endings.iter().any(|it| matches!(it, Ok(true)));
+        let mut failures = Vec::from_iter(endings.into_iter().filter_map(Result::err));
         // Single groups that cannot be written have their own reports.
         if failures.len() == count && count > 1 { Err(failures.remove(0)) } else { Ok(has_more) }
     }
@@ -164,7 +171,7 @@ impl Membership {
         let mut shards =
             Vec::from_iter(own.map(|it| (((me.region.index() + usize::from(it.0)) % regions) as u64, it)));
         shards.sort_unstable();
-        Ok(Round { shards, lists, policies: expiry.policies })
+        Ok(Round { shards, lists, running: self.node.clock.wall.running_time(), policies: expiry.policies })
     }
 
     /// A salvage of the map's shard pauses the policies once the map has noted it. Until then, there are none.
@@ -191,7 +198,8 @@ impl Membership {
     }
 
     /// Deletes a group's first expired entities, as a confirmed state shows them. Their base versions spare those that have been written since.
-    async fn expire(&self, group: GroupId, mandate: &Mandate) -> Result<(), Error> {
+    /// Returns whether it has entered the group again for the next round, because more may have expired.
+    async fn expire(&self, group: GroupId, mandate: &Mandate) -> Result<bool, Error> {
         let (workers, deadline) = (&self.node.workers, Instant::now() + TIMEOUT);
         let confirm =
             move |worker: Rc<Worker>| async move { worker.confirmed_view(group, false, deadline).await };
@@ -200,30 +208,44 @@ impl Membership {
         let view = view.map_err(|why| unavailable(format!("group {group} cannot be read: {why:?}")))?;
         let (expiry, _) = self.mandate(mandate).await?;
         let Some(Present { expiry: found_by, time: Some(now), .. }) = self.present(&expiry) else {
-            return Ok(());
+            return Ok(false);
         };
         let look = Look { group, now, rank: 0 };
         let view = view.reaching(quorate_storage::Reach::Sweep);
-        for deletes in in_background(move || look.expired(&view, &found_by.policies)).await?.commits {
+        let expired = in_background(move || look.expired(&view, &found_by.policies)).await?;
+        let is_full = expired.is_full();
+        for deletes in expired.commits {
             let ((current, deadline), count) = (self.mandate(mandate).await?, deletes.len());
             if current.policies != expiry.policies {
-                break;
+                return Ok(false);
             }
             let commit = |id, begun, now| Commit::new(id, begun, now, ReadSet::default(), deletes);
             if !matches!(self.send(group, commit, deadline).await?, Outcome::Committed(_)) {
-                break;
+                return Ok(false);
             }
             DONE.with_label_values(&["expiry"]).inc_by(count as u64);
         }
-        Ok(())
+        if is_full {
+            // The groups that have been due for longer come first.
+            self.node.store.enter_due(Due { list: List::Expiry, second: now / SECOND, group });
+        }
+        Ok(is_full)
     }
 
     async fn tidy(&self, group: GroupId) -> Result<(), Error> {
         let Some(clocks) = self.node.clock.wall.showing() else { return Ok(()) };
         let stamp = self.map().offsets().stamp(clocks.slowest);
-        self.send(group, |id, begun, now| Commit::tidy(id, begun, stamp.min(now)), Instant::now() + TIMEOUT)
-            .await?;
-        DONE.with_label_values(&["tidy"]).inc();
+        for _ in 0..TIDIES_AT_ONCE {
+            let tidy = |id, begun, now| Commit::tidy(id, begun, stamp.min(now));
+            self.send(group, tidy, Instant::now() + TIMEOUT).await?;
+            DONE.with_label_values(&["tidy"]).inc();
+            let (store, running) = (self.node.store.clone(), self.node.clock.wall.running_time());
+            let look = Look { group, now: stamp, rank: 0 };
+            let find = move || look.for_outcomes(&store.view(group, quorate_storage::Reach::Sweep)?, running);
+            if in_background(find).await? != Finding::Work {
+                break;
+            }
+        }
         Ok(())
     }
 

@@ -110,6 +110,18 @@ pub struct Advanced {
     pub undo: Undo,
 }
 
+/// For which copies of its peers' states a disk has room. A repair is never held back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum RoomForCopies {
+    /// For all.
+    #[default]
+    Any,
+    /// For those of its own shards, but not for those of a shard that it is to take over.
+    Own,
+    /// For none.
+    None,
+}
+
 /// What a disk has done so that the slots of an [`Advance`] can be undone until they are confirmed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Undo {

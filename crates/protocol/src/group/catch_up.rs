@@ -17,7 +17,7 @@ use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
     Choice, Entry, FetchItem, Fetched, Fork, Instant, LinkState, Message, Need, NodeId, Page, RegionId,
-    RegionSet, Slot, Stop, Testimony,
+    RegionSet, RoomForCopies, Slot, Stop, Testimony,
 };
 
 /// A slot that votes have not released after this long is fetched.
@@ -62,6 +62,8 @@ pub(super) struct CatchUp {
     first_source: usize,
     /// Whether the last entries that came were only as many as one reply holds.
     has_more_entries: bool,
+    /// The first page of a state has been dropped, because the disk has no room for a second copy.
+    awaits_room: bool,
     /// A page that has arrived, and waits to be installed.
     page: Option<Box<Page>>,
     /// The sender of the last page, unless it had stopped the group.
@@ -117,7 +119,21 @@ impl CatchUp {
     /// Whether catching up takes several replies, of pages or of entries. Clients are then sent to another
     /// region, and the rest is fetched in the background.
     pub fn is_transferring(&self) -> bool {
-        self.transfer.is_some() || self.has_more_entries || self.comparison.is_under_way()
+        self.is_copying() || self.has_more_entries
+    }
+
+    fn is_copying(&self) -> bool {
+        self.transfer.is_some() || self.awaits_room || self.comparison.is_under_way()
+    }
+
+    /// A repair goes on, since a bad block may be what keeps compaction from freeing any.
+    fn lacks_room(&self, cx: &Cx) -> bool {
+        !self.is_repairing()
+            && match cx.env.room_for_copies {
+                RoomForCopies::Any => false,
+                RoomForCopies::Own => cx.replica.is_about_to_displace(cx.env.me),
+                RoomForCopies::None => true,
+            }
     }
 
     pub fn is_repairing(&self) -> bool {
@@ -213,6 +229,7 @@ impl Group {
         }
         if self.learner.heard <= self.learner.released.applied {
             (self.catch_up.asked, self.catch_up.has_more_entries) = (None, false);
+            self.catch_up.awaits_room = false;
             return self.end_comparison(cx);
         }
         if self.learner.is_backlogged() {
@@ -294,7 +311,20 @@ impl Group {
         }
     }
 
+    /// Whether the next fetch would bring a part of a state for which the disk has no room. Entries always come, since they may delete.
+    /// Script: catch_up/a_copy_waits_for_room
+    fn waits_for_room(&mut self, cx: &mut Cx, background: bool) -> bool {
+        let is_first_copy = background && self.learner.released.applied == Slot(0);
+        let waits = self.catch_up.lacks_room(cx) && (is_first_copy || self.catch_up.is_copying());
+        self.catch_up.awaits_room &= waits;
+        cx.env.has_waited_for_room |= waits;
+        waits
+    }
+
     fn fetch(&mut self, cx: &mut Cx, background: bool) {
+        if self.waits_for_room(cx, background) {
+            return;
+        }
         self.leave_slow_source(cx);
         let is_repair = self.catch_up.is_repairing();
         // The job may be installing the last page, and the repair would then begin all over again.
@@ -521,6 +551,9 @@ impl Group {
         let is_expected = expected == page.from.as_ref().map(|from| (peer, from));
         let is_useful = page.head.applied >= self.least_useful_state() && self.catch_up.may_ask(peer);
         if is_expected && self.catch_up.page.is_none() && is_useful {
+            if page.from.is_none() && page.next.is_some() && self.catch_up.lacks_room(cx) {
+                return self.catch_up.awaits_room = true;
+            }
             if let Some(fork) = disputed.filter(|_| cx.env.disputes.ruling(self.id).is_none()) {
                 cx.env.set_stop(self.id, Some(Stop::Undecided(fork)));
             }

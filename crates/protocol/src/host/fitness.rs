@@ -109,6 +109,12 @@ impl Host {
         links.vigour = vigour;
     }
 
+    /// Says what the disk has room for. Returns whether any copy has waited for more since the last call.
+    pub fn set_room_for_copies(&mut self, room: crate::RoomForCopies) -> bool {
+        self.env.room_for_copies = room;
+        std::mem::take(&mut self.env.has_waited_for_room)
+    }
+
     /// Says whether the host's thread is hardly ever idle.
     pub fn set_saturated(&mut self, is_saturated: bool) {
         self.env.links.is_saturated = is_saturated;

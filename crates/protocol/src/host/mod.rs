@@ -107,6 +107,8 @@ impl Host {
             ousted: Default::default(),
             owners: Default::default(),
             is_short_of_memory: false,
+            room_for_copies: Default::default(),
+            has_waited_for_room: false,
             unapplied_shares: UnappliedShares::default(),
         };
         let mut host = Host {

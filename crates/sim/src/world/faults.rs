@@ -2,7 +2,7 @@
 
 use quorate_protocol::rules::{self, Rule};
 use quorate_protocol::{
-    Entry, GroupMessage, Handover, LinkState, Mandate, Message, NodeId, Shard, Slot, Vigour,
+    Entry, GroupMessage, Handover, LinkState, Mandate, Message, NodeId, RoomForCopies, Shard, Slot, Vigour,
 };
 
 use super::machine::Machine;
@@ -94,6 +94,8 @@ pub enum Fault {
     Glitch(Nodes),
     /// The disks of these nodes have room to undo only so many expensive entries of a group.
     Cramp(Nodes, u8),
+    /// These nodes have no room for copies of their peers' states, or have it again.
+    Fill(Nodes, bool),
     /// Each of these nodes finds a bad block among the rows of the group with that number, if it has any.
     Damage(Nodes, u8),
     /// Each of these nodes can read its damaged copy of that group again.
@@ -307,6 +309,12 @@ impl World {
             }
             Fault::Cramp(nodes, room) => {
                 (nodes & all).iter().for_each(|node| self.machine(node).drive.room = Some(room.into()))
+            }
+            Fault::Fill(nodes, is_so) => {
+                let room = if is_so { RoomForCopies::None } else { RoomForCopies::Any };
+                (nodes & self.awake())
+                    .iter()
+                    .for_each(|node| _ = self.process(node).host.set_room_for_copies(room));
             }
             Fault::Damage(nodes, group) => {
                 let group = names::group(group);

@@ -7,12 +7,14 @@
 //! On the same terms, it deletes the [undo rows](undo) of confirmed groups, if they are many or are not in memory. Erasure does depend
 //! on both kinds of deletion, so whatever is forgotten here is [found again](super::leftovers).
 //!
-//! Building waits while the disk lacks [room]. Dropping never does.
+//! Building waits while the disk lacks [room]. Dropping never does. While clients are refused for want of room, an index that is not
+//! finished gives way: its rows are deleted, and it is begun again later.
 
 use std::cell::Cell;
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
@@ -77,6 +79,9 @@ struct Sweep {
     passed_by: Option<GroupId>,
     #[serde(skip)]
     has_gone_ahead: bool,
+    /// While the disk is short of room: the next group in which unfinished indexes give way, until they have in all.
+    #[serde(skip)]
+    giving_way: Option<Option<GroupId>>,
 }
 
 impl Sweep {
@@ -226,24 +231,54 @@ impl Indexer {
     pub fn step(&self, parts: &Parts) -> Result<bool> {
         let (catalog, unbuilt) = self.unbuilt();
         let has_worked = self.make_room(parts)?
+            | self.give_way(parts, &catalog, &unbuilt)?
             | self.clear_undo(parts)?
             | self.strays.lock().step(parts)?
             | self.pass.lock().step(parts, &catalog, &unbuilt)?;
         let request = self.wanted.lock().pop_front();
         let Some((group, index)) = request else { return Ok(self.sweep_on(parts)? || has_worked) };
-        if upkeep(parts, &self.catalog(), group, index.as_ref())? == Upkeep::GoesOn {
+        if upkeep(parts, &self.catalog(), group, index.as_ref(), &BTreeSet::new())? == Upkeep::GoesOn {
             self.want(parts, group, index);
         }
         self.sweep_on(parts).map(|_| true)
     }
 
+    /// Deletes some rows of the indexes that no query relies on yet, if room is short. Returns whether it has had to look.
+    fn give_way(&self, parts: &Parts, catalog: &Arc<Catalog>, unbuilt: &global::Unbuilt) -> Result<bool> {
+        let mut sweep = self.sweep.lock();
+        if !parts.is_short_of_room.load(SeqCst)
+            || sweep.next.is_none()
+            || !Arc::ptr_eq(catalog, &self.catalog())
+        {
+            sweep.giving_way = None;
+            return Ok(false);
+        }
+        let local =
+            catalog.indexes.difference(&sweep.built).filter(|it| !it.is_global() && !is_for_expiry(it));
+        let unfinished = BTreeSet::from_iter(local.chain(&unbuilt.indexes).cloned());
+        let place = sweep.giving_way.unwrap_or(Some(GroupId::default()));
+        let Some(first) = place.filter(|_| !unfinished.is_empty()) else { return Ok(false) };
+        // The sweep has to come to every group again.
+        (sweep.next, sweep.passed_by, sweep.has_gone_ahead) = (Some(GroupId::default()), None, false);
+        sweep.giving_way = Some(Some(first));
+        drop(sweep);
+        note_wait(true);
+        let Swept { next, .. } = sweep_from(parts, catalog, first, Way::Back(&unfinished))?;
+        // A new catalog begins anew.
+        self.sweep.lock().giving_way.iter_mut().for_each(|place| *place = next);
+        Ok(true)
+    }
+
     fn sweep_on(&self, parts: &Parts) -> Result<bool> {
         let (sweep, catalog) = (self.sweep.lock(), self.catalog());
         let Some(first) = sweep.next else { return Ok(note_wait(false)) };
+        if sweep.giving_way.flatten().is_some() {
+            return Ok(true);
+        }
         let (passed_by, may_go_ahead) = (sweep.passed_by, !sweep.has_gone_ahead);
         let relists = global_names(&catalog).any(|name| !sweep.built.contains(&name));
         drop(sweep);
-        let Swept { next, lacking } = sweep_from(parts, &catalog, first, relists, may_go_ahead)?;
+        let Swept { next, lacking } = sweep_from(parts, &catalog, first, Way::On { relists, may_go_ahead })?;
         let is_waiting = note_wait(passed_by.or(lacking).is_some()) && !may_go_ahead;
         let (next, passed_by, is_back) = match (next, passed_by.or(lacking)) {
             (None, Some(group)) => (Some(group), None, true),
@@ -284,22 +319,28 @@ fn to_build(catalog: &Catalog) -> BTreeSet<Index> {
     catalog.indexes.iter().cloned().chain(global_names(catalog)).collect()
 }
 
-/// Stops at the first group that needs more than one step, and at one that lacks room unless it `may_go_ahead`. It `relists` the
-/// groups for a new index over all of them.
-fn sweep_from(
-    parts: &Parts,
-    catalog: &Catalog,
-    first: GroupId,
-    relists: bool,
-    may_go_ahead: bool,
-) -> Result<Swept> {
+/// What a sweep does in the groups.
+#[derive(Clone, Copy)]
+enum Way<'a> {
+    /// It stops at a group that lacks room, unless it `may_go_ahead`. It `relists` the groups for a new index over all of them.
+    On { relists: bool, may_go_ahead: bool },
+    /// It deletes what has been built of these indexes.
+    Back(&'a BTreeSet<Index>),
+}
+
+/// Stops at the first group that needs more than one step.
+fn sweep_from(parts: &Parts, catalog: &Catalog, first: GroupId, way: Way) -> Result<Swept> {
+    let (relists, may_go_ahead, giving_way) = match way {
+        Way::On { relists, may_go_ahead } => (relists, may_go_ahead, &BTreeSet::new()),
+        Way::Back(indexes) => (false, true, indexes),
+    };
     let (mut found, mut lacking) = (Vec::new(), None);
     scan::scan(parts, first, layout::LAST_GROUP, &mut |group, _, _| {
         found.push(group);
         if found.len() > GROUPS_PER_STEP { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     })?;
     for &group in found.iter().take(GROUPS_PER_STEP) {
-        let step = || upkeep(parts, catalog, group, None);
+        let step = || upkeep(parts, catalog, group, None, giving_way);
         match step().and_then(|first| if first == Upkeep::GoesOn { step() } else { Ok(first) })? {
             Upkeep::GoesOn => return Ok(Swept { next: Some(group), lacking }),
             Upkeep::LacksRoom if may_go_ahead => lacking = lacking.or(Some(group)),
@@ -320,19 +361,34 @@ enum Upkeep {
 }
 
 /// One step in one group. Nothing expires without its index, so that may use the reserve.
-fn upkeep(parts: &Parts, catalog: &Catalog, group: GroupId, wanted: Option<&Index>) -> Result<Upkeep> {
-    let may_grow = room::has_room(parts, Purpose::Growing);
+fn upkeep(
+    parts: &Parts,
+    catalog: &Catalog,
+    group: GroupId,
+    wanted: Option<&Index>,
+    giving_way: &BTreeSet<Index>,
+) -> Result<Upkeep> {
+    let may_grow = giving_way.is_empty() && !room::is_tight(parts);
     let (may_keep_up, is_denied) = (may_grow || room::has_room(parts, Purpose::KeepingUp), Cell::new(false));
+    if !may_keep_up && !room::may_delete_rows(parts) {
+        std::thread::sleep(10 * BACK_OFF);
+        return Ok(Upkeep::GoesOn);
+    }
+    let give_way = |index: &Index| giving_way.contains(index);
     let may_build = |index: &Index| {
         let may = if is_for_expiry(index) { may_keep_up } else { may_grow };
         is_denied.set(is_denied.get() || !may);
         may
     };
-    Ok(match revise(parts, group, |rows| quorate_entity::upkeep_within(rows, catalog, wanted, may_build))? {
-        true => Upkeep::GoesOn,
-        false if is_denied.get() => Upkeep::LacksRoom,
-        false => Upkeep::Done,
-    })
+    Ok(
+        match revise(parts, group, |rows| {
+            quorate_entity::upkeep_within(rows, catalog, wanted, may_build, give_way)
+        })? {
+            true => Upkeep::GoesOn,
+            false if is_denied.get() => Upkeep::LacksRoom,
+            false => Upkeep::Done,
+        },
+    )
 }
 
 /// Writes the changes that `change` makes of a group's rows. Returns false if it has none to make.

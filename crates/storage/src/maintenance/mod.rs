@@ -17,6 +17,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
+use quorate_protocol::RoomForCopies;
 
 use crate::damage::scrubber;
 use crate::engine::backlog::Backlog;
@@ -25,7 +26,7 @@ use crate::engine::settings;
 use crate::memory::budget::CacheBudget;
 use crate::parts::Parts;
 use crate::transfer::install;
-use crate::{Result, Sizes, checkpoint};
+use crate::{Result, Sizes, checkpoint, room};
 use deleter::PacedDeleter;
 pub use segments::{KEPT_IF_NEEDED_FOR, LEAST_LOG_BYTES};
 use space::Space;
@@ -165,7 +166,7 @@ fn take_checkpoints(parts: &Parts) {
         let has_news = parts.usage.bytes() > 0 || parts.log.synced() > parts.last_cut.load(SeqCst);
         if parts.usage.is_due() || (is_late && has_news) {
             wait_for_compaction(parts);
-            if parts.is_short_of_room.load(SeqCst) {
+            if room::is_tight(parts) {
                 parts.usage.let_settle(LONGEST_WAIT);
             }
             if let Err(error) = checkpoint::take_while_due(parts) {
@@ -303,7 +304,8 @@ impl Maintenance {
             self.hurried = Instant::now();
             parts.usage.request_checkpoint();
         }
-        crate::room::report_waits(&parts);
+        let lacks_room = room::measure_for_copies(&parts) != RoomForCopies::Any;
+        room::report_waits(&parts);
         let is_trimming = self.trim_log()?;
         *parts.erasure_held_up.lock() = self.what_holds_erasure_up();
 
@@ -318,7 +320,7 @@ impl Maintenance {
         parts.bases.lock().expire(Instant::now());
         parts.moments.lock().expire(Instant::now(), parts.log.segments.start(), self.log_bytes(true));
         let is_pinned = parts.retired.lock().sweep(&parts);
-        let is_busy = is_written || is_transferring || is_pinned || is_trimming;
+        let is_busy = is_written || is_transferring || is_pinned || is_trimming || lacks_room;
         let is_compacting = parts.engine.is_compacting();
         if !is_compacting && parts.engine.has_leftovers() {
             parts.usage.request_checkpoint();

@@ -7,7 +7,7 @@ const MIN_REPLAYED_BYTES: u64 = 32 << 20;
 const MIN_DELETED_BYTES: u64 = 512 << 20;
 const MAX_DELETED_BYTES: u64 = 4 << 30;
 /// Many times what the log and the checkpoints write while compactions give their room back.
-const MAX_LEFT_BYTES: u64 = 1 << 30;
+pub const MAX_LEFT_BYTES: u64 = 1 << 30;
 const SMALL_DISK_FREE_BYTES: u64 = 512 << 20;
 
 #[derive(Clone, Default)]

@@ -37,6 +37,8 @@ const ENTRIES_PER_DELETION: u64 = 8;
 const RECLAIM_EVERY: Duration = Duration::from_secs(60);
 /// The estimate of what a shard takes is no finer than the tables' blocks.
 const LEAST_RECLAIMED_BYTES: u64 = 256 << 10;
+/// No transaction holds a view for as long.
+const VIEWS_END_WITHIN: Duration = Duration::from_secs(600);
 /// A conversion leaves at least this share of the disk free.
 const SPARE_SHARE: u64 = 20;
 /// A store that is nearly full copies its blob files while their garbage is over one in so many parts of their values.
@@ -144,7 +146,8 @@ fn left_by_conversion(disk_bytes: u64, table_bytes: u64, reserve_bytes: u64) -> 
 
 /// The thread's whole life.
 pub fn run(parts: &Parts) {
-    let (mut sweeper, mut rest) = (Sweeper { parts, reclaimed: None, is_hurried: false }, Duration::ZERO);
+    let (mut sweeper, mut rest) =
+        (Sweeper { parts, reclaimed: None, is_hurried: false, outdated: None }, Duration::ZERO);
     chores::note("finding the shards that have left", find_forgotten(parts));
     while parts.sweep.alarm.wait_until(Instant::now() + rest) && parts.engine.check_writable().is_ok() {
         let worked = sweeper.work().or_else(|error| match error {
@@ -186,6 +189,8 @@ struct Sweeper<'a> {
     reclaimed: Option<Instant>,
     /// The rest of this pass does not wait for its schedule.
     is_hurried: bool,
+    /// The oldest snapshot, if it is not the newest, and since when that is so.
+    outdated: Option<(u64, Instant)>,
 }
 
 impl Sweeper<'_> {
@@ -238,6 +243,20 @@ impl Sweeper<'_> {
         Ok(if forgotten.lock().is_empty() { IDLE_ROUND } else { ROUND })
     }
 
+    /// Says so if a view has outlived the history for reads. Nothing that has been deleted since it was taken can be dropped.
+    fn view_in_the_way(&mut self, oldest_view: u64, within_ms: u64) -> Option<String> {
+        let is_outdated = oldest_view < self.parts.memory(Partition(0)).tables.sequence;
+        let known = self.outdated.filter(|(sequence, _)| *sequence == oldest_view);
+        self.outdated = is_outdated.then(|| known.unwrap_or((oldest_view, Instant::now())));
+        let (age, history) = (self.outdated?.1.elapsed(), self.parts.moments.lock().period());
+        (age > 2 * history + Duration::from_millis(within_ms).min(VIEWS_END_WITHIN)).then(|| {
+            format!(
+                "a backup, a copy or a read has held an earlier state of the store for {} s",
+                age.as_secs()
+            )
+        })
+    }
+
     /// Takes the next step of the pass, or begins or ends one, if that is due.
     fn follow_pass(&mut self) -> Result<Duration> {
         let (parts, now) = (self.parts, now());
@@ -263,7 +282,8 @@ impl Sweeper<'_> {
         let obstacle = if has_blobs { self.obstacle_to_converting()? } else { None };
         let overdue = now.saturating_sub(swept.whole_began).checked_sub(within);
         let overdue = overdue.map(|ms| format!("the sweep is {} s behind erase_within_s", ms / 1000));
-        chores::note("erasing deleted data", obstacle.clone().or(overdue).map_or(Ok(()), Err));
+        let late = obstacle.clone().or(overdue).or(self.view_in_the_way(oldest_view, within));
+        chores::note("erasing deleted data", late.map_or(Ok(()), Err));
 
         // Both copies of the values take room until a conversion ends, so it goes as fast as compaction's allowance lets it.
         let is_converting = (has_blobs || !swept.is_converted) && obstacle.is_none();
@@ -387,6 +407,28 @@ mod tests {
             (swept.family, swept.next) = (family, vec![last[0], 0]);
             Some([first[0], last[0]])
         }))
+    }
+
+    #[test]
+    fn a_view_that_outlives_the_history_is_reported_until_it_has_gone() {
+        let dir = tempfile::tempdir().unwrap();
+        let options = crate::Options { shards: 1, partitions: 1, cache_bytes: 0 };
+        let (folder, tuning) =
+            (crate::folder::Folder(dir.path().into()), crate::engine::tuning::Tuning::new(&options));
+        let parts = &crate::open::open(&folder, &tuning, &options).unwrap().0;
+        let mut sweeper = Sweeper { parts, reclaimed: None, is_hurried: false, outdated: None };
+        let mut is_reported = || {
+            sweeper.view_in_the_way(parts.engine.oldest_snapshot(), 0);
+            std::thread::sleep(Duration::from_millis(1));
+            sweeper.view_in_the_way(parts.engine.oldest_snapshot(), 0).is_some()
+        };
+        let held = parts.memory(Partition(0)).tables.clone();
+        assert!(!is_reported());
+        crate::checkpoint::take(parts).unwrap();
+        assert!(is_reported());
+        drop(held);
+        parts.retired.lock().sweep(parts);
+        assert!(!is_reported());
     }
 
     /// Bug 5970.

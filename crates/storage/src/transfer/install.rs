@@ -60,6 +60,8 @@ pub fn install(parts: &Parts, pages: &[(GroupId, &Page)]) -> Result<()> {
     for prepared in pages.iter().map(prepare).collect::<Result<Vec<_>>>()? {
         prepared.commit(parts, Source::Peer)?;
     }
+    // The protocol asks for no more pages once room is short.
+    crate::room::measure_for_copies(parts);
     parts.sync_if_much_waits()
 }
 

@@ -138,3 +138,20 @@ fn the_groups_of_an_earlier_release_are_listed_once() {
         assert!(work(&disk, List::Deletions, 0).is_empty());
     }
 }
+
+#[test]
+fn an_erased_group_is_due_when_its_outcomes_may_be_forgotten() {
+    let disk = Fixture::new();
+    let mut order = key(1, Some(1));
+    order.path[1].kind = quorate_entity::GROUP_KIND.into();
+    disk.apply(1, delivery(1, 1, 10));
+    disk.apply(1, deletion(1, 1));
+    assert!(entries(&disk, List::Deletions, DAY).is_empty());
+    let order =
+        pb::Mutation { operation: Some(pb::mutation::Operation::Delete(order)), ..Default::default() };
+    let order = quorate_entity::Mutation::new(crate::fixture::scope(), order, || 1).unwrap();
+    let erasure = quorate_entity::Commit::new(Default::default(), 1, 1, Default::default(), vec![order]);
+    let txns = [erasure.in_format(quorate_entity::Format::Six).into_txn()].into();
+    disk.apply(1, quorate_protocol::Entry { txns, ..Default::default() });
+    assert_eq!([30 * 60, 34 * 60].map(|second| entries(&disk, List::Deletions, second).len()), [0, 1]);
+}

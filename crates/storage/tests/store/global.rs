@@ -10,10 +10,14 @@ use crate::fixture::{Fixture, OPTIONS, deletion, delivery, eventually, group};
 const USERS: std::ops::Range<i64> = 1..6;
 const BY_TIME: &str = "indexes: [{kind: Message, properties: [{name: time}]}]";
 
-fn declare(disk: &Fixture, yaml: &str) {
+fn begin_to_declare(disk: &Fixture, yaml: &str) {
     let mut catalog = Catalog::default();
     catalog.add_global_indexes(&[(ALL_PROJECTS.into(), Catalog::without_ancestor(yaml).unwrap())].into());
     disk.store.set_catalog(catalog).unwrap();
+}
+
+fn declare(disk: &Fixture, yaml: &str) {
+    begin_to_declare(disk, yaml);
     eventually("the sweep has ended", || disk.store.index_progress().is_none());
 }
 
@@ -110,4 +114,22 @@ fn an_install_takes_the_keys_of_a_large_state_off_the_list_in_steps() {
     };
     // If this thread is held up, the indexer may have taken all its steps before it looks.
     assert!((0..5).any(|_| is_stepwise()), "one change has had all the keys");
+}
+
+#[test]
+fn an_index_that_no_query_uses_yet_keeps_no_group_pending() {
+    let disk = Fixture::new();
+    declare(&disk, BY_TIME);
+    disk.apply(1, delivery(1, 1, 10));
+    disk.store.set_reserve(crate::room::ALL_ROOM);
+    begin_to_declare(&disk, &BY_TIME.replace("}]}]", "}]}, {kind: Message, properties: [{name: folder}]}]"));
+    disk.apply(1, delivery(1, 2, 10));
+    assert_eq!(disk.store.pending_groups(), 1);
+    crate::rechecks::confirm(&disk);
+    eventually("no group is pending", || disk.store.pending_groups() == 0);
+    assert_eq!(disk.store.global_indexes("p", "Message").1.len(), 1);
+
+    disk.store.set_reserve(0);
+    eventually("both are built", || disk.store.global_indexes("p", "Message").1.len() == 2);
+    assert_eq!(settled(&disk), 4);
 }

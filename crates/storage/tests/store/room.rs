@@ -2,17 +2,17 @@
 
 use std::time::Duration;
 
-use quorate_entity::due::{Policies, Policy};
+use quorate_entity::due::{Finding, List, Policies, Policy};
 use quorate_entity::{Catalog, pb, timestamp};
 use quorate_protocol::{Advance, Confirmed, Disk, Effort, Entry, Record, Slot, Undo};
-use quorate_storage::{set_aside, trim_kept_logs, trim_old_logs};
+use quorate_storage::{Due, set_aside, trim_kept_logs, trim_old_logs};
 
 use crate::fixture::{Fixture, OPTIONS, delivery, entry_of, eventually, files, group, key};
 use crate::indexes::{BY_FOLDER, rows};
 use crate::rechecks::{purge, undo_bytes};
 
 /// No disk has room beside this.
-const ALL_ROOM: u64 = 1 << 60;
+pub const ALL_ROOM: u64 = 1 << 60;
 
 fn advance_of(disk: &Fixture, entry: Entry) -> Advance {
     let before = disk.view(1).head();
@@ -134,4 +134,26 @@ fn the_room_of_a_shard_that_has_left_is_freed_after_a_restart_too() {
     drop(view);
     let disk = Fixture::open(dir);
     eventually("the room is free", || disk.store.sizes().tables < 1_000_000);
+}
+
+#[test]
+fn an_unfinished_index_gives_way_to_clients_and_is_begun_again() {
+    let (disk, users) = (Fixture::new(), 1..=100);
+    users.clone().for_each(|user| disk.apply(user, delivery(user, 1, 10)));
+    let last = users.clone().max_by_key(|&user| group(user)).unwrap();
+    let others = || users.clone().filter(|&it| it != last).map(|user| rows(&disk, user)).sum::<usize>();
+    let bare = others();
+    // A review holds its group's lock, so the sweep stops at the last group.
+    let due = Due { list: List::Deletions, second: 0, group: group(last) };
+    let meanwhile = |_: &_| {
+        disk.store.set_catalog(Catalog::from_yaml(BY_FOLDER).unwrap()).unwrap();
+        eventually("all other groups have the index", || others() == bare + 99);
+        disk.store.set_short_of_room(true);
+        eventually("it has given way", || others() == bare);
+        Ok(Finding::Nothing)
+    };
+    disk.store.review(due, 0, meanwhile).unwrap();
+    disk.store.set_short_of_room(false);
+    eventually("the index is built", || disk.store.index_progress().is_none());
+    assert_eq!(others(), bare + 99);
 }

@@ -22,6 +22,17 @@ pub struct WarmReply {
 }
 
 impl WarmReply {
+    /// A larger answer is rarely asked for twice, and would push out many small ones.
+    pub const MAX_KEPT_BYTES: usize = 16 << 10;
+
+    /// A body is begun with room for a whole page of results. Whoever keeps it goes by its length, so it gets a buffer of that size.
+    fn new(mut reply: Reply, state: Confirmed, replacements: u32) -> WarmReply {
+        if reply.body.len() <= WarmReply::MAX_KEPT_BYTES {
+            reply.body = bytes::Bytes::copy_from_slice(&reply.body);
+        }
+        WarmReply { reply, state, replacements }
+    }
+
     fn holds_for(&self, read: &Read, state: Confirmed, replacements: u32) -> bool {
         self.state == state && self.replacements == replacements && self.reply.is_still_for(read)
     }
@@ -49,11 +60,8 @@ impl Worker {
             // It costs only its bytes this time.
             Some(it) => it.reply.work = 0,
             None => {
-                *last = self.reply_from_memory(&reading, state.slot).map(|reply| WarmReply {
-                    reply,
-                    state,
-                    replacements,
-                })
+                let reply = self.reply_from_memory(&reading, state.slot);
+                *last = reply.map(|reply| WarmReply::new(reply, state, replacements))
             }
         }
         let reply = &mut last.as_mut()?.reply;
@@ -98,6 +106,20 @@ mod tests {
     use quorate_protocol::Digest;
 
     use super::*;
+
+    #[test]
+    fn a_reply_that_may_be_kept_holds_no_more_than_its_length() {
+        let path = vec![PathElement { kind: "K".into(), id_type: Some(IdType::Id(1)) }];
+        let keys = vec![pb::Key { partition_id: None, path }];
+        let read = Read::lookups(Scope::new("p", "").unwrap(), keys, None).unwrap().remove(0).1;
+        let mut reply = quorate_entity::read(&MemoryRows::default(), Slot(0), &read).unwrap();
+        let (mut roomy, length) = (Vec::with_capacity(16 << 10), reply.body.len());
+        roomy.extend_from_slice(&reply.body);
+        reply.body = roomy.into();
+        let kept = WarmReply::new(reply, Confirmed::default(), 0).reply;
+        assert!(kept.is_sound());
+        assert_eq!(kept.body.try_into_mut().unwrap().capacity(), length);
+    }
 
     #[test]
     fn a_reply_holds_neither_for_a_repaired_state_after_the_same_slot_nor_for_a_read_that_has_changed() {
