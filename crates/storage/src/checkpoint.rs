@@ -68,7 +68,7 @@ pub fn take_while_due(parts: &Parts) -> Result<()> {
                 }
             }
             // The caller may have to wait before the next, and lets others take their checkpoints meanwhile.
-            if crate::room::is_tight(parts) || parts.is_compaction_overdue() {
+            if parts.is_short_of_room.load(SeqCst) || parts.is_compaction_overdue() {
                 parts.engine.pacer.set_slack(Job::Flush, 0.0);
                 parts.usage.alarm.ring();
                 return result.recv().expect("a panic ends the process").map(|()| None);

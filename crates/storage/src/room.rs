@@ -29,7 +29,7 @@ const UNDO_WAITS_FOR: Duration = Duration::from_secs(10);
 const OFFERED_WITHIN: Duration = Duration::from_secs(20);
 /// A copy that waits says so more often than this.
 const COPIES_ASK_WITHIN: Duration = Duration::from_secs(5);
-/// In this time a store that is short of room takes a checkpoint, lets its snapshots go, and compacts.
+/// In this time a store that is short of room takes a checkpoint, and lets its snapshots go.
 const DELETING_TURN: Duration = Duration::from_secs(20);
 
 /// The bytes of a file system. One that does not say has a size of zero.
@@ -134,11 +134,12 @@ pub fn is_tight(parts: &Parts) -> bool {
 }
 
 /// Whether more of an index's rows may be deleted now. A deletion takes room until compaction has brought it to its row. So on a full
-/// disk they come in turns, each of which uses up at most a quarter of what is left.
+/// disk they come in turns, each of which uses up at most a quarter of what is left. The next begins once the sweep has dropped them.
 pub fn may_delete_rows(parts: &Parts) -> bool {
     let Ok(disk) = DiskSpace::of(&parts.engine.folder.state()) else { return true };
     let (free, mut turn) = (disk.free.saturating_sub(parts.usage.bytes()), parts.room.deleting.lock());
-    turn.take_if(|(began, before)| began.elapsed() > DELETING_TURN || free > *before);
+    let is_swept = !parts.sweep.is_late.load(SeqCst);
+    turn.take_if(|(began, before)| (is_swept && began.elapsed() > DELETING_TURN) || free > *before);
     let (_, before) = *turn.get_or_insert((Instant::now(), free));
     free >= before - before / 4
 }

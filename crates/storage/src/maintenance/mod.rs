@@ -166,7 +166,7 @@ fn take_checkpoints(parts: &Parts) {
         let has_news = parts.usage.bytes() > 0 || parts.log.synced() > parts.last_cut.load(SeqCst);
         if parts.usage.is_due() || (is_late && has_news) {
             wait_for_compaction(parts);
-            if room::is_tight(parts) {
+            if parts.is_short_of_room.load(SeqCst) {
                 parts.usage.let_settle(LONGEST_WAIT);
             }
             if let Err(error) = checkpoint::take_while_due(parts) {
