@@ -99,9 +99,10 @@ impl Call<'_> {
         };
         sending.await.map_err(|why| results.explain(why, self.caller.library))?;
         self.report_version(results.version());
-        let (now, offsets) = (self.node.stamp(), self.router.offsets());
-        let reply =
-            self.in_proportion(size, move || results.into_message(transactional, now, &offsets)).await;
+        let (now, offsets, outdated) = (self.node.stamp(), self.router.offsets(), self.outdated.take());
+        let reply = self
+            .in_proportion(size, move || results.into_message(transactional, now, &offsets, &outdated))
+            .await;
         reply.ok_or_else(|| errors::results_changed(self.caller.library, self.handle.is_some()))
     }
 
@@ -215,7 +216,7 @@ impl Call<'_> {
         size: usize,
     ) -> Result<Outcome, Status> {
         match self.status(handle) {
-            Some(TxnStatus::RolledBack) => return Err(errors::ended("rolled back")),
+            Some(TxnStatus::RolledBack | TxnStatus::Unconfirmed) => return Err(errors::ended("rolled back")),
             Some(TxnStatus::Abandoned) => return Err(errors::not_open()),
             Some(TxnStatus::Sent | TxnStatus::Committed | TxnStatus::Refused) | None => {}
         }

@@ -39,6 +39,7 @@ use bytes::Bytes;
 use prometheus::{IntGaugeVec, register_int_gauge_vec};
 use quorate_admission::{Class, Priority, Rejected, Request, TASK_BYTES};
 use quorate_call::envelope::Envelope;
+use quorate_call::manner::Manner;
 use quorate_call::message::Message;
 use quorate_call::prepare::{Action, Prepared, prepare};
 use quorate_call::{Library, MAX_INLINE_WEIGHT, Method, Part, errors, failed_harmlessly, in_progress};
@@ -117,11 +118,14 @@ struct Call<'a> {
     handle: Option<Handle>,
     /// As in [`Prepared::notes`].
     notes: Vec<Bytes>,
+    manner: Manner,
     caller: Caller,
     /// The caller's token. Without one, the caller may do anything.
     pass: Option<&'a Pass>,
     /// Its place among the calls in progress, unless that is with the worker that has its connection.
     permit: Option<RefCell<Permit>>,
+    /// The versions of those of its commits that were stamped before the last rise, each with the offsets that held then.
+    outdated: RefCell<Vec<(u64, quorate_entity::Offsets)>>,
     began: Instant,
     deadline: Instant,
 }
@@ -332,7 +336,7 @@ impl Datastore {
     async fn execute(
         self: &Rc<Self>,
         Incoming { method, caller, bytes, tenant, deadline }: Incoming,
-        Prepared { database, handle, action, size, asks_to_begin, is_timed, notes, .. }: Prepared,
+        Prepared { database, handle, action, size, asks_to_begin, is_timed, notes, manner, .. }: Prepared,
         pass: Option<&Pass>,
         permit: Option<Permit>,
     ) -> Result<Message, Status> {
@@ -352,9 +356,11 @@ impl Datastore {
             tenant,
             handle,
             notes,
+            manner,
             caller,
             pass,
             permit,
+            outdated: RefCell::default(),
             deadline,
         };
         if let Some(home) = call.distant_home()
@@ -391,9 +397,11 @@ impl Datastore {
             tenant,
             handle,
             notes: Vec::new(),
+            manner: Manner::default(),
             caller,
             pass,
             permit,
+            outdated: RefCell::default(),
             deadline,
         }
     }
@@ -429,7 +437,7 @@ async fn count_if_large(
 impl Call<'_> {
     /// The time to stamp a transaction with. It is the last step before anything is sent to a log, so it
     /// also checks the caller's token again.
-    async fn stamp(&self) -> Result<u64, Status> {
+    async fn stamp(&self) -> Result<quorate_entity::Stamp, Status> {
         let stamp = self.node.stamp_to_use(self.deadline).await.map_err(failed_harmlessly)?;
         if let Some(pass) = self.pass {
             pass.confirm(self.deadline).await?;
