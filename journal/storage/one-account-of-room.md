@@ -23,6 +23,22 @@ A disk with room goes the old way, so only short disks pay the round trip. A mix
 
 An entry can wait for long only if no majority agrees with it, or if all peers are further on and have trimmed that slot from their logs, while the copies do not fit even in half the reserve. `quorate status` then names the group, and the node serves all others.
 
+## Copies
+
+The protocol is told for which copies the disk has room, and asks for no pages otherwise. Holding an install back in the store would have kept a thread, and the node would have counted its disk as hung. Entries always come, since they may delete.
+
+## Disks that an earlier release has filled
+
+We filled three disks with the release before, by each of the three bugs, and then started this one.
+
+| Bug | What came of it |
+|---|---|
+| 9150 | With 12 to 80 MB free of 1,258, all nodes started, applied the delete without copies, and took writes again after 28 s |
+| 9157 | The node gave up its old log. Its first starts failed, because compactions took the room that the opening checkpoint needed. They now wait for the first round of tidying |
+| 9151 | The nodes start, but nothing is dead: the index's rows are live. So an unfinished index now gives way. That frees nothing if less is free than one compaction writes, which on those disks of 524 MB was about 100 MB. The operator must then add that much |
+
+Letting a burst of deletes settle as soon as growing lacks room, and not only on a short disk, was tried and taken back. It can hold each checkpoint of plain inserts up for 2 s.
+
 ## A catch-up
 
 The first idea was to have each partial answer testify to its last slot. But an answer has up to 1,024 entries, whatever they delete, and its sender does not know how much that is.
