@@ -31,6 +31,8 @@ const OFFERED_WITHIN: Duration = Duration::from_secs(20);
 const COPIES_ASK_WITHIN: Duration = Duration::from_secs(5);
 /// In this time a store that is short of room takes a checkpoint, and lets its snapshots go.
 const DELETING_TURN: Duration = Duration::from_secs(20);
+/// Copies wait no longer than this for the sweep, which clients may keep busy. A peer keeps a transfer for two minutes.
+const LONGEST_PAUSE: Duration = Duration::from_secs(90);
 
 /// The bytes of a file system. One that does not say has a size of zero.
 #[derive(Clone, Copy)]
@@ -72,6 +74,8 @@ pub struct Account {
     waiting: Mutex<HashMap<GroupId, [Instant; 2]>>,
     /// When the present turn of [`may_delete_rows`] began, and what was free then.
     deleting: Mutex<Option<(Instant, u64)>>,
+    /// What states have lately taken beside the ones that they replace, and when that last grew.
+    second_copies: Mutex<Option<(u64, Instant)>>,
     /// As last measured, and when a copy has last waited for more.
     copies: Mutex<(RoomForCopies, Option<Instant>)>,
 }
@@ -177,9 +181,22 @@ pub fn note_applied(parts: &Parts, group: GroupId) {
     parts.room.waiting.lock().remove(&group);
 }
 
+/// Notes that a page has taken so much beside a group's present state.
+pub fn note_second_copy(parts: &Parts, bytes: u64) {
+    let mut second = parts.room.second_copies.lock();
+    *second = Some((second.map_or(0, |(before, _)| before) + bytes, Instant::now()));
+}
+
 /// Measures the room for peers' states. A shard that the node is to take over can wait, but its own must keep up.
+///
+/// Compaction needs room to drop the states that have been replaced. So copies also pause whenever they have used up half of theirs.
 pub fn measure_for_copies(parts: &Parts) -> RoomForCopies {
+    let (is_swept, mut second) = (!parts.sweep.is_late.load(SeqCst), parts.room.second_copies.lock());
+    second.take_if(|(_, at)| at.elapsed() > if is_swept { DELETING_TURN } else { LONGEST_PAUSE });
+    let garbage = second.map_or(0, |(bytes, _)| bytes);
+    drop(second);
     let room = match () {
+        _ if available(parts, Purpose::KeepingUp) < garbage => RoomForCopies::None,
         _ if has_room(parts, Purpose::Growing) => RoomForCopies::Any,
         _ if has_room(parts, Purpose::KeepingUp) => RoomForCopies::Own,
         _ => RoomForCopies::None,
@@ -217,6 +234,19 @@ pub fn report_waits(parts: &Parts) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn copies_pause_once_the_states_that_they_replace_take_half_of_their_room() {
+        let dir = tempfile::tempdir().unwrap();
+        let options = crate::Options { shards: 1, partitions: 1, cache_bytes: 0 };
+        let tuning = crate::engine::tuning::Tuning::new(&options);
+        let parts =
+            &crate::open::open(&crate::folder::Folder(dir.path().into()), &tuning, &options).unwrap().0;
+        note_second_copy(parts, 1000);
+        assert_eq!(measure_for_copies(parts), RoomForCopies::Any);
+        note_second_copy(parts, 1 << 60);
+        assert_eq!(measure_for_copies(parts), RoomForCopies::None);
+    }
 
     #[test]
     fn growing_stops_before_clients_are_refused_and_keeping_up_before_the_disk_is_full() {

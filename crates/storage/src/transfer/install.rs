@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use quorate_protocol::{GroupId, Page};
+use quorate_protocol::{GroupId, Page, Slot};
 
 use super::page::Content;
 use crate::damage::mark::{self, During};
@@ -23,7 +23,7 @@ use crate::memory::metadata::Staging;
 use crate::memory::usage::Class;
 use crate::parts::Parts;
 use crate::vote_log::record::Logged;
-use crate::{Error, Result, View};
+use crate::{Error, Result, View, room};
 
 /// Far longer than an export lasts, in rounds of tidying, so that no page can follow.
 const MAX_IDLE_ROUNDS: u32 = 1800;
@@ -61,7 +61,7 @@ pub fn install(parts: &Parts, pages: &[(GroupId, &Page)]) -> Result<()> {
         prepared.commit(parts, Source::Peer)?;
     }
     // The protocol asks for no more pages once room is short.
-    crate::room::measure_for_copies(parts);
+    room::measure_for_copies(parts);
     parts.sync_if_much_waits()
 }
 
@@ -96,6 +96,9 @@ fn prepare<'a>(parts: &'a Parts, group: GroupId, page: &'a Page, source: Source)
     }
     let mut is_small = page.from.is_none() && page.next.is_none();
     let (write, is_broken) = seal::twice(|| write_of(page, &old, staging.as_ref(), &mut is_small))?;
+    if source == Source::Peer && old.head().applied > Slot(0) {
+        room::note_second_copy(parts, write.rows.iter().map(|rows| rows.bytes()).sum());
+    }
     let is_replaced = page.next.is_none() && !old.record().state.is_damaged;
     let old_rows = || quorate_entity::global_rows(&old, &[], MAX_ROWS_REPLACED).ok();
     let listed =

@@ -150,7 +150,8 @@ fn an_erased_group_is_due_when_its_outcomes_may_be_forgotten() {
     let order =
         pb::Mutation { operation: Some(pb::mutation::Operation::Delete(order)), ..Default::default() };
     let order = quorate_entity::Mutation::new(crate::fixture::scope(), order, || 1).unwrap();
-    let erasure = quorate_entity::Commit::new(quorate_protocol::TxnId([7; 16]), 1, 1, Default::default(), vec![order]);
+    let erasure =
+        quorate_entity::Commit::new(quorate_protocol::TxnId([7; 16]), 1, 1, Default::default(), vec![order]);
     let txns = [erasure.in_format(quorate_entity::Format::Six).into_txn()].into();
     disk.apply(1, quorate_protocol::Entry { txns, ..Default::default() });
     assert_eq!([30 * 60, 34 * 60].map(|second| entries(&disk, List::Deletions, second).len()), [0, 1]);
