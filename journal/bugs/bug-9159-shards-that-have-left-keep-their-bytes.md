@@ -8,6 +8,6 @@
 
 **The fix.** At a start, the sweep asks the tables how much each shard takes that has no replica and no group. Saving the list would not have found what earlier releases have left.
 
-**The test** is `the_room_of_a_shard_that_has_left_is_freed_after_a_restart_too`.
+**The test** is `a_start_finds_the_shards_that_take_room_and_have_no_groups`. A test of a whole store passed without the fix, since ordinary compaction soon gets to so small a one.
 
 **The cost.** One estimate for each shard that the node does not hold, in the background.

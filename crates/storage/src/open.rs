@@ -196,3 +196,11 @@ fn saved(memory: &Memory) -> Saved {
         left_behind: metadata.left_behind.iter().copied().collect(),
     }
 }
+
+/// A new store without its threads, in a folder of its own.
+#[cfg(test)]
+pub fn for_test(shards: u16) -> (tempfile::TempDir, Parts) {
+    let (dir, options) = (tempfile::tempdir().unwrap(), Options { shards, partitions: 1, cache_bytes: 0 });
+    let parts = open(&Folder(dir.path().into()), &Tuning::new(&options), &options).unwrap().0;
+    (dir, parts)
+}

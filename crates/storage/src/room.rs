@@ -237,11 +237,7 @@ mod tests {
 
     #[test]
     fn copies_pause_once_the_states_that_they_replace_take_half_of_their_room() {
-        let dir = tempfile::tempdir().unwrap();
-        let options = crate::Options { shards: 1, partitions: 1, cache_bytes: 0 };
-        let tuning = crate::engine::tuning::Tuning::new(&options);
-        let parts =
-            &crate::open::open(&crate::folder::Folder(dir.path().into()), &tuning, &options).unwrap().0;
+        let (_dir, parts) = &crate::open::for_test(1);
         note_second_copy(parts, 1000);
         assert_eq!(measure_for_copies(parts), RoomForCopies::Any);
         note_second_copy(parts, 1 << 60);

@@ -411,11 +411,7 @@ mod tests {
 
     #[test]
     fn a_view_that_outlives_the_history_is_reported_until_it_has_gone() {
-        let dir = tempfile::tempdir().unwrap();
-        let options = crate::Options { shards: 1, partitions: 1, cache_bytes: 0 };
-        let (folder, tuning) =
-            (crate::folder::Folder(dir.path().into()), crate::engine::tuning::Tuning::new(&options));
-        let parts = &crate::open::open(&folder, &tuning, &options).unwrap().0;
+        let (_dir, parts) = &crate::open::for_test(1);
         let mut sweeper = Sweeper { parts, reclaimed: None, is_hurried: false, outdated: None };
         let mut is_reported = || {
             sweeper.view_in_the_way(parts.engine.oldest_snapshot(), 0);
@@ -429,6 +425,22 @@ mod tests {
         drop(held);
         parts.retired.lock().sweep(parts);
         assert!(!is_reported());
+    }
+
+    #[test]
+    fn a_start_finds_the_shards_that_take_room_and_have_no_groups() {
+        let (_dir, parts) = crate::open::for_test(4);
+        let (first, _) = Shard(2).bounds(4);
+        for number in 0..100 {
+            let mut value = vec![0; 10_000];
+            fastrand::fill(&mut value);
+            let key = [&first.0[..15], &[number]].concat();
+            parts.engine.db.put_cf(parts.engine.family(Family::Records), key, value).unwrap();
+        }
+        crate::checkpoint::take(&parts).unwrap();
+        parts.sweep.alarm.close();
+        run(&parts);
+        assert_eq!(Vec::from_iter(parts.forgotten.lock().keys().copied()), [Shard(2)]);
     }
 
     /// Bug 5970.

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use quorate_entity::due::{Finding, List, Policies, Policy};
 use quorate_entity::{Catalog, pb, timestamp};
-use quorate_protocol::{Advance, Confirmed, Disk, Effort, Entry, Record, Slot, Undo};
+use quorate_protocol::{Advance, Confirmed, Disk, Effort, Entry, Slot, Undo};
 use quorate_storage::{Due, set_aside, trim_kept_logs, trim_old_logs};
 
-use crate::fixture::{Fixture, OPTIONS, delivery, entry_of, eventually, files, group, key};
+use crate::fixture::{Fixture, delivery, entry_of, eventually, files, group, key};
 use crate::indexes::{BY_FOLDER, rows};
 use crate::rechecks::{purge, undo_bytes};
 
@@ -117,23 +117,6 @@ fn a_store_that_is_set_aside_gives_up_its_old_log_unless_it_is_preserved() {
         std::fs::rename(kept, dir.path().join("state")).unwrap();
         assert_eq!(files(dir.path(), "old").is_empty(), !is_preserved);
     }
-}
-
-#[test]
-fn the_room_of_a_shard_that_has_left_is_freed_after_a_restart_too() {
-    let disk = Fixture::new();
-    disk.store.raise_version(14).unwrap();
-    (1..=40).for_each(|message| disk.apply(1, delivery(1, message, 100_000)));
-    disk.store.checkpoint().unwrap();
-    // This keeps the shard's rows until the store is closed.
-    let view = disk.view(1);
-    disk.write(1, vec![Record::Forget(group(1).shard(OPTIONS.shards))]);
-    disk.store.checkpoint().unwrap();
-    assert!(disk.store.sizes().tables > 3_000_000);
-    let dir = disk.close();
-    drop(view);
-    let disk = Fixture::open(dir);
-    eventually("the room is free", || disk.store.sizes().tables < 1_000_000);
 }
 
 #[test]
