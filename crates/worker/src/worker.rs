@@ -352,6 +352,7 @@ impl Worker {
         }
         if now >= meters.adjusted.0 + ADJUST_EVERY {
             self.adjust(meters, now);
+            self.tell_hosts_of_room();
         }
         if now >= meters.expired + EXPIRE_EVERY {
             meters.expired = now;
@@ -439,6 +440,14 @@ impl Worker {
         }
     }
 
+    fn tell_hosts_of_room(&self) {
+        let store = &self.shared.store;
+        let room = store.room_for_copies();
+        if self.drivers().filter(|driver| driver.act(|host, _| host.set_room_for_copies(room))).count() > 0 {
+            store.note_waiting_copy();
+        }
+    }
+
     fn tell_hosts(&self, Condition { is_saturated, vigour, link_state, windows, .. }: Condition) {
         let CatchUpWindows { catch_up, demand } = windows;
         let [catch_up, demand] = [catch_up, demand].map(|window| self.options().share(window));
@@ -446,9 +455,6 @@ impl Worker {
             driver.act(|host, _| {
                 host.set_saturated(is_saturated);
                 host.set_link_state(link_state);
-                if host.set_room_for_copies(self.shared.store.room_for_copies()) {
-                    self.shared.store.note_waiting_copy();
-                }
                 host.set_vigour(vigour);
                 host.set_windows(catch_up, demand);
             });
