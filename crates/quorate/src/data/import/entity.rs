@@ -22,6 +22,8 @@ pub struct Parser {
     pub destination: [Option<String>; 3],
     /// The databases that the input has entities of. A pipe does not tell that in advance.
     pub databases: Option<BTreeSet<String>>,
+    /// Whether metadata count the records. Otherwise one that cannot be decoded may be the only sign of a missing block.
+    pub is_counted: bool,
 }
 
 /// A valid line.
@@ -76,6 +78,10 @@ impl Parser {
                     Ok(parsed) => return Ok(Item::Entity(parsed)),
                     Err(why) => (older::key_of(record)?, Some(why)),
                 }
+            }
+            Err(why) if !self.is_counted => {
+                return Err(why
+                    .context("it may be damaged. Copy the file again, or import the export's whole folder"));
             }
             other => (older::key_of(record)?, other.err()),
         };

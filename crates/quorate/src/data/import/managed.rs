@@ -74,6 +74,10 @@ impl Export {
         Ok(Some(export))
     }
 
+    pub fn has_counts(&self) -> bool {
+        self.entities > 0
+    }
+
     /// Fails unless the metadata agree with so many records of so many bytes. Only this shows that a whole block is missing.
     pub fn check_counts(&self, records: u64, bytes: u64) -> Result<()> {
         ensure!(

@@ -81,6 +81,7 @@ pub fn run(Args { file, common }: Args) -> Result<()> {
     let mut parser = Parser {
         destination: [Some(common.project.clone()), common.database.clone(), common.namespace.clone()],
         databases: None,
+        is_counted: matches!(&input, Input::Managed(export) if export.has_counts()),
     };
     let (client, mut progress, mut total) = (common.target.connect()?, Progress::new(), None);
 
@@ -122,7 +123,7 @@ pub fn run(Args { file, common }: Args) -> Result<()> {
     }?;
     ensure!(
         unfit == 0,
-        "the import is incomplete: it lacks the {} named above, and has all others",
+        "the import is incomplete: it lacks the {} named above, and has all others that it has read",
         count(unfit)
     );
     Ok(())

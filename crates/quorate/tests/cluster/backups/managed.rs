@@ -125,6 +125,8 @@ fn an_entity_that_cannot_be_stored_is_named_and_all_others_are_imported() {
     assert!(stored.lines().count() == 3 && stored.contains(r#"[{"doubleValue":0.5}]"#), "{stored}");
     assert_eq!(desk.run("quorate query 'SELECT * FROM User WHERE vector > 0.0' --json").trim(), "");
 
+    // Bug 10856.
+    desk.refuses("quorate import output-0 --project alone", "nothing was imported");
     // A record that is no entity is damage.
     write_export(&desk, &[entity("User", "new"), b"\xff".into()], [2, 0]);
     desk.refuses(IMPORT, "nothing was imported");
