@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::path::Path;
 use std::sync::LazyLock;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use quorate_protocol::{Quorum, Saved};
 use quorate_storage::{DiskSpace, Error, KeptStore, Options, Restored, Store};
@@ -17,6 +17,8 @@ use crate::{Config, Waiting};
 const ROOM: u64 = 32 << 20;
 /// A node whose disk is full gives up its old log until this much is free, which is enough for its largest checkpoint.
 const AMPLE_ROOM: u64 = 512 << 20;
+/// A backup or a peer may need that log, and another program may have filled the disk only for a moment.
+const LOG_IS_KEPT_FOR: Duration = Duration::from_secs(20);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 fn options(config: &Config) -> Options {
@@ -83,9 +85,10 @@ fn check_owner(config: &Config) -> Result<(), Error> {
 /// If a node could not start because its disk is full or failing, waits until that can be written, and returns true.
 /// The caller should then start a new process. `why` is the failure, in words.
 pub async fn outwait_disk(data: &Path, why: &str, waiting: &Waiting) -> bool {
+    let mut least = ROOM;
     let status = if Error::Io(why.into()).is_full_disk() {
         tracing::error!(why, "the disk is full; this node will start when there is room");
-        block_in_place(|| make_room(data));
+        least = DiskSpace::of(data).map_or(ROOM, |disk| AMPLE_ROOM.min(disk.free + ROOM));
         "its disk is full, and it will start when there is room"
     } else if why.contains("Input/output error") {
         tracing::error!(why, "the disk fails; this node will start when it works again");
@@ -94,7 +97,7 @@ pub async fn outwait_disk(data: &Path, why: &str, waiting: &Waiting) -> bool {
         return false;
     };
     waiting.send_replace(Some(status.into()));
-    wait_for_room(data).await;
+    wait_for(data, least).await;
     true
 }
 
@@ -140,12 +143,20 @@ pub async fn on_storing_thread<T: Send + 'static>(work: impl FnOnce() -> T + Sen
 /// Returns when the folder has room and can be written. It takes a second at least, which paces a node whose disk
 /// keeps failing.
 pub async fn wait_for_room(dir: &Path) {
-    let mut has_advised = false;
+    wait_for(dir, ROOM).await
+}
+
+/// Waits until the `least` is free. If that takes long, it gives up the old log, and makes do with what is free then.
+async fn wait_for(dir: &Path, mut least: u64) {
+    let (mut has_advised, began) = (false, Instant::now());
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
-        match block_in_place(|| probe(dir)) {
+        match block_in_place(|| probe(dir, least)) {
             Ok(()) => return,
-            Err(error) if error.kind() == io::ErrorKind::StorageFull => block_in_place(|| make_room(dir)),
+            Err(error) if error.kind() == io::ErrorKind::StorageFull && began.elapsed() > LOG_IS_KEPT_FOR => {
+                block_in_place(|| make_room(dir));
+                least = ROOM;
+            }
             Err(_) => {}
         }
         if !std::mem::replace(&mut has_advised, true) {
@@ -166,9 +177,9 @@ fn make_room(dir: &Path) {
     quorate_turn::chores::note("deleting the old log", quorate_storage::trim_old_logs(dir, lacking));
 }
 
-fn probe(dir: &Path) -> io::Result<()> {
+fn probe(dir: &Path, least: u64) -> io::Result<()> {
     std::fs::create_dir_all(dir)?;
-    if DiskSpace::of(dir)?.free < ROOM {
+    if DiskSpace::of(dir)?.free < least {
         return Err(io::ErrorKind::StorageFull.into());
     }
     // The folder may be a user's, so the file has no name.
@@ -183,7 +194,7 @@ mod tests {
     fn a_probe_leaves_its_folder_as_it_was() {
         let dir = tempfile::tempdir().unwrap();
         std::fs::write(dir.path().join("probe"), "mine").unwrap();
-        super::probe(dir.path()).unwrap();
+        super::probe(dir.path(), super::ROOM).unwrap();
         assert_eq!(std::fs::read_to_string(dir.path().join("probe")).unwrap(), "mine");
         assert_eq!(dir.path().read_dir().unwrap().count(), 1);
     }

@@ -108,8 +108,6 @@ fn reopen(folder: &Folder, tuning: &Tuning, options: &Options, lock: File, marke
     } else {
         checkpoint::take(&parts)?;
     }
-    // Those from a wrong date must all begin to age now, and not each when it has become the oldest.
-    parts.log.segments.reaching(0).iter().for_each(|segment| _ = segment.age());
     if let Err(error) = parts.log.segments.free_unused(ending.position) {
         tracing::warn!(%error, "could not free the unused part of the vote log");
     }

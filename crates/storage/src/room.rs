@@ -60,8 +60,10 @@ impl DiskSpace {
 pub enum Purpose {
     /// It can wait, so it stops before it would have any client refused.
     Growing,
-    /// Something that frees room depends on it, so it may use half of the reserve.
+    /// The replica falls behind without it, so it may use half of the reserve.
     KeepingUp,
+    /// Something that frees room depends on it, so it may use most of the reserve.
+    Freeing,
 }
 
 #[derive(Default)]
@@ -115,6 +117,7 @@ fn allowance(purpose: Purpose, free: u64, log: u64, reserve: u64) -> u64 {
             (free + log).saturating_sub(reserve + reserve / 5).min(free.saturating_sub(reserve / 5 * 3))
         }
         Purpose::KeepingUp => free.saturating_sub(reserve / 2),
+        Purpose::Freeing => free.saturating_sub(reserve / 8),
     }
 }
 
@@ -137,7 +140,7 @@ pub fn is_tight(parts: &Parts) -> bool {
     parts.is_short_of_room.load(SeqCst) || !has_room(parts, Purpose::Growing)
 }
 
-/// Whether more of an index's rows may be deleted now. A deletion takes room until compaction has brought it to its row. So on a full
+/// Whether more of an index's rows may be deleted now, or written for expiry. A deletion takes room until compaction has brought it to its row. So on a full
 /// disk they come in turns, each of which uses up at most a quarter of what is left. The next begins once the sweep has dropped them.
 pub fn may_delete_rows(parts: &Parts) -> bool {
     let Ok(disk) = DiskSpace::of(&parts.engine.folder.state()) else { return true };

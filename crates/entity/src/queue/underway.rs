@@ -17,6 +17,8 @@ use crate::{Corrupt, Reply, Rows, codec, layout, pb};
 
 const FORMAT: u8 = 1;
 const MARKS_PER_PAGE: usize = 4096;
+/// No [`Marks`] are encoded like this.
+const NO_PAGE: &[u8] = &[u8::MAX];
 const PAGE: &str = "a page of queued messages";
 
 /// One of the reads that find them.
@@ -39,7 +41,9 @@ pub(crate) fn has_ever_sent<R: Rows>(rows: &R) -> Result<bool, R::Error> {
 /// who has written to it, so it answers with [`Marks::withheld`].
 fn read_marks<R: Rows>(rows: &R, from: &[u8], meter: &Meter) -> Result<Vec<u8>, R::Error> {
     if crate::erased_at(rows)? > 0 {
-        return Ok(Marks::withheld().encode_to_vec());
+        // A node of the release before passes that page on. Whoever follows it must get an error, and no page that passes for the last.
+        let withheld = Marks::withheld();
+        return Ok(if from == withheld.next { NO_PAGE.to_vec() } else { withheld.encode_to_vec() });
     }
     let range = ShortBytes::join(&[&[layout::MARK], from])..ShortBytes::join(&[&[layout::MARK + 1]]);
     let mut page = Marks::default();

@@ -129,4 +129,8 @@ fn an_erased_group_lists_no_senders_and_still_takes_no_letter_twice() {
     receiver.apply(&[erasure.in_format(quorate_entity::Format::NEWEST).into_txn(), parcel]);
     assert_eq!(marks(&receiver), Marks::withheld());
     assert!(receiver.entity("U/2/M/1").is_none());
+
+    let request = ScanGroupsRequest { start_message: Marks::withheld().next, ..request };
+    let (_, sequel) = Read::marks(scope(), &key("U/2").encode_to_vec(), &request).unwrap();
+    assert!(Marks::decode(receiver.read(&sequel).body).is_err(), "following that page never ends");
 }

@@ -374,9 +374,10 @@ fn upkeep(
         std::thread::sleep(10 * BACK_OFF);
         return Ok(Upkeep::GoesOn);
     }
+    let may_free = may_keep_up || room::has_room(parts, Purpose::Freeing);
     let give_way = |index: &Index| giving_way.contains(index);
     let may_build = |index: &Index| {
-        let may = if is_for_expiry(index) { may_keep_up } else { may_grow };
+        let may = if is_for_expiry(index) { may_free } else { may_grow };
         is_denied.set(is_denied.get() || !may);
         may
     };

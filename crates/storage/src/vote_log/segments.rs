@@ -16,7 +16,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::{Advice, MemfdFlags, OFlags, fadvise, memfd_create};
@@ -43,6 +43,7 @@ pub struct Segment {
     /// The space that it takes, or will take when it is full.
     bytes: u64,
     file: Arc<File>,
+    opened: Instant,
 }
 
 /// Whether a segment can have this name.
@@ -69,6 +70,10 @@ pub fn delete_old(folder: &Path, wanted: u64) -> io::Result<u64> {
             freed += about.blocks() * 512;
         }
     }
+    if freed > 0 {
+        let folder = folder.display();
+        tracing::warn!(%folder, freed, "deleted old segments of the vote log for want of room. A backup that lacks them gets a gap");
+    }
     Ok(freed)
 }
 
@@ -92,14 +97,13 @@ impl Segment {
         // Reading ahead would put blocks in the kernel's cache that are about to be written past it.
         let _ = fadvise(&file, 0, None, Advice::Random);
         let bytes = if is_old { file.metadata()?.len() } else { end - start };
-        Ok(Segment { start, end, is_old, bytes, file: file.into() })
+        Ok(Segment { start, end, is_old, bytes, file: file.into(), opened: Instant::now() })
     }
 
-    /// The time since it was last written. If the machine's date was ahead then, that counts from when this is first asked.
+    /// The time since it was last written. If that seems to lie ahead, a date is or was wrong, and it counts from its opening.
     pub fn age(&self) -> Duration {
         let written = self.file.metadata().and_then(|about| about.modified());
-        let redate = |_| self.file.set_modified(SystemTime::now()).map_or(Duration::MAX, |()| Duration::ZERO);
-        written.map_or(Duration::MAX, |written| written.elapsed().unwrap_or_else(redate))
+        written.map_or(Duration::MAX, |written| written.elapsed().unwrap_or_else(|_| self.opened.elapsed()))
     }
 
     /// Makes later reads go to the disk, and not to what the kernel remembers of it.
@@ -250,7 +254,14 @@ impl SegmentLog {
             let (file, bytes) =
                 (File::from(memfd_create("votes", MemfdFlags::CLOEXEC)?), size.max(BYTES_IN_MEMORY));
             file.set_len(bytes)?;
-            let segment = Segment { start, end: start + bytes, is_old: false, bytes, file: file.into() };
+            let segment = Segment {
+                start,
+                end: start + bytes,
+                is_old: false,
+                bytes,
+                file: file.into(),
+                opened: Instant::now(),
+            };
             self.list.write().insert(start, segment.clone());
             return Ok(segment);
         }
@@ -409,8 +420,7 @@ mod tests {
         let log = SegmentLog::open(folder.path()).unwrap();
         log.extend_beyond(0, BLOCK).unwrap();
         let segment = log.holding(0).unwrap();
-        segment.file.set_modified(SystemTime::now() + Duration::from_secs(86_400)).unwrap();
-        assert_eq!(segment.age(), Duration::ZERO);
+        segment.file.set_modified(std::time::SystemTime::now() + Duration::from_secs(86_400)).unwrap();
         std::thread::sleep(Duration::from_millis(20));
         assert!(segment.age() >= Duration::from_millis(10));
     }

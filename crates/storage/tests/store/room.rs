@@ -74,7 +74,7 @@ fn the_index_for_expiry_is_built_while_others_wait() {
     );
     let bare = rows(&disk, 1);
     // Others may use the same disk, so this is well between the two limits.
-    disk.store.set_reserve(quorate_storage::DiskSpace::of(disk.path()).unwrap().free / 4 * 5);
+    disk.store.set_reserve(quorate_storage::DiskSpace::of(disk.path()).unwrap().free * 3);
     let mut catalog = Catalog::from_yaml(BY_FOLDER).unwrap();
     let policy =
         Policy { property: "time".into(), within: Duration::from_secs(10), from: Some(0), earliest: 0 };

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result};
 use prost::Message;
 use quorate_entity::pb;
-use quorate_entity::scan::{ScanGroupsRequest, ScanGroupsResponse};
+use quorate_entity::scan::{Marks, ScanGroupsRequest, ScanGroupsResponse};
 use quorate_protocol::GroupId;
 
 use super::{moment, pages};
@@ -61,7 +61,9 @@ fn marks(client: &Client, project: &str, keys: &[pb::Key], read_time: u64) -> Re
         };
         loop {
             let response: ScanGroupsResponse = client.insist(project, "scanGroups", &request)?;
-            let Some(page) = response.marks else { return Ok(None) };
+            let Some(page) = response.marks.filter(|page| *page != Marks::withheld()) else {
+                return Ok(None);
+            };
             found.extend(page.marks.into_iter().map(|mark| (receiver, mark)));
             if page.next.is_empty() {
                 break;
