@@ -6,7 +6,7 @@
 
 **The cause.** Installs never stopped, and snapshots kept the replaced copies.
 
-**The fix.** A node asks for no pages while less than half of its reserve is free. That alone failed, since the compactions that drop the replaced copies no longer fitted in what was left. So it also pauses whenever second copies have used half of its room, for 20 s, or for up to 90 s while the sweep is urgent. [One account of room](../storage/one-account-of-room.md) has the options.
+**The fix.** A node asks for no pages while less than half of its reserve is free. That alone failed, since the compactions that drop the replaced copies no longer fitted in what was left. So it also pauses whenever second copies have used a quarter of its room, for 20 s, or for up to 90 s while the sweep is urgent. With half, nothing ran out, but most compactions gave up. [One account of room](../storage/one-account-of-room.md) has the options.
 
 **The test** is the script `catch_up/a_copy_waits_for_room`.
 

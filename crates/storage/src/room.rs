@@ -192,14 +192,14 @@ pub fn note_second_copy(parts: &Parts, bytes: u64) {
 
 /// Measures the room for peers' states. A shard that the node is to take over can wait, but its own must keep up.
 ///
-/// Compaction needs room to drop the states that have been replaced. So copies also pause whenever they have used up half of theirs.
+/// Compaction needs room to drop the states that have been replaced. So copies also pause whenever they have used up a quarter of theirs.
 pub fn measure_for_copies(parts: &Parts) -> RoomForCopies {
     let (is_swept, mut second) = (!parts.sweep.is_late.load(SeqCst), parts.room.second_copies.lock());
     second.take_if(|(_, at)| at.elapsed() > if is_swept { DELETING_TURN } else { LONGEST_PAUSE });
     let garbage = second.map_or(0, |(bytes, _)| bytes);
     drop(second);
     let room = match () {
-        _ if available(parts, Purpose::KeepingUp) < garbage => RoomForCopies::None,
+        _ if available(parts, Purpose::KeepingUp) / 3 < garbage => RoomForCopies::None,
         _ if has_room(parts, Purpose::Growing) => RoomForCopies::Any,
         _ if has_room(parts, Purpose::KeepingUp) => RoomForCopies::Own,
         _ => RoomForCopies::None,
@@ -239,7 +239,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn copies_pause_once_the_states_that_they_replace_take_half_of_their_room() {
+    fn copies_pause_once_the_states_that_they_replace_take_a_quarter_of_their_room() {
         let (_dir, parts) = &crate::open::for_test(1);
         note_second_copy(parts, 1000);
         assert_eq!(measure_for_copies(parts), RoomForCopies::Any);

@@ -5,8 +5,10 @@
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use quorate_protocol::version::Feature;
 use quorate_protocol::{GroupId, Page, Slot};
 
 use super::page::Content;
@@ -100,9 +102,11 @@ fn prepare<'a>(parts: &'a Parts, group: GroupId, page: &'a Page, source: Source)
         room::note_second_copy(parts, write.rows.iter().map(|rows| rows.bytes()).sum());
     }
     let is_replaced = page.next.is_none() && !old.record().state.is_damaged;
-    let old_rows = || quorate_entity::global_rows(&old, &[], MAX_ROWS_REPLACED).ok();
-    let listed =
-        if is_replaced { old_rows().filter(|rows| rows.len() < MAX_ROWS_REPLACED) } else { Some(Vec::new()) };
+    // A note that is only in memory could be lost, and the keys of erased entities would then stay.
+    let may_note = Feature::NotesOfStrays.is_allowed_at(parts.version.load(SeqCst));
+    let most = if may_note { MAX_ROWS_REPLACED } else { usize::MAX };
+    let old_rows = || quorate_entity::global_rows(&old, &[], most).ok();
+    let listed = if is_replaced { old_rows().filter(|rows| rows.len() < most) } else { Some(Vec::new()) };
     Ok(Prepared { work: lock.held_for(), lock, page, is_broken, write, listed })
 }
 

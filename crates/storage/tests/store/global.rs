@@ -104,6 +104,7 @@ fn the_keys_of_a_damaged_copy_go_when_it_is_replaced() {
 fn an_install_takes_the_keys_of_a_large_state_off_the_list_in_steps() {
     let is_stepwise = || {
         let (peer, disk) = (Fixture::new(), Fixture::new());
+        disk.store.raise_version(15).unwrap();
         declare(&disk, BY_TIME);
         (1..=12_000).for_each(|message| disk.apply(1, delivery(1, message, 0)));
         (1..=12_000).for_each(|_| peer.apply(1, quorate_protocol::Entry::default()));
