@@ -352,6 +352,7 @@ impl Worker {
         }
         if now >= meters.adjusted.0 + ADJUST_EVERY {
             self.adjust(meters, now);
+            self.tell_hosts_of_room();
         }
         if now >= meters.expired + EXPIRE_EVERY {
             meters.expired = now;
@@ -436,6 +437,14 @@ impl Worker {
             tracing::debug!(workers = spread.active(), load, "the partitions move");
             (0..self.workers.workers())
                 .for_each(|index| self.workers.post(index, |worker| worker.hand_over()));
+        }
+    }
+
+    fn tell_hosts_of_room(&self) {
+        let store = &self.shared.store;
+        let room = store.room_for_copies();
+        if self.drivers().filter(|driver| driver.act(|host, _| host.set_room_for_copies(room))).count() > 0 {
+            store.note_waiting_copy();
         }
     }
 

@@ -24,6 +24,7 @@ pub use budget::{Budget, Interrupt, Work};
 pub(crate) use commit::is_referral;
 pub use commit::{Commit, Dealing, Format, dealing, numbers_taken, proposed_entities, shared_version};
 pub use dedup::DedupTable;
+pub(crate) use dedup::OUTCOMES_LAST;
 pub use deletions::tidy::{forgettable_from, oldest_deletion};
 pub use deletions::{
     DeletionPage, KEPT_DAYS, MAX_DELETIONS, deleted_since, erased_at, has_begun_after, shows_erasure,
