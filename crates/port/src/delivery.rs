@@ -141,7 +141,10 @@ impl Original {
         let has_reconnected = other.first_call.get().is_none_or(|&first| first > self.began);
         if let Some(socket) = client.socket.get() {
             // Over a network, only the client may have heard of a break.
-            return socket.lock().as_ref().is_none_or(|it| read_parting(it).is_some() || (has_reconnected && has_unacknowledged(it)));
+            return socket
+                .lock()
+                .as_ref()
+                .is_none_or(|it| read_parting(it).is_some() || (has_reconnected && has_unacknowledged(it)));
         }
         if Arc::ptr_eq(client, other) || client.shown_at.load(SeqCst) >= arrived.0 {
             return false;
@@ -199,7 +202,9 @@ impl Receipts {
     /// Call it when every answer has been written, and no request will follow. Our side must still be open.
     pub async fn conclude(&self, mut socket: impl AsyncRead + AsyncWrite + Unpin) {
         let sent = self.awaited.borrow().get(&ONLY_CALL).and_then(|it| it.sent);
-        let Some((sent, ref watched)) = sent.zip(self.client.socket.get().and_then(|it| *it.lock())) else { return };
+        let Some((sent, ref watched)) = sent.zip(self.client.socket.get().and_then(|it| *it.lock())) else {
+            return;
+        };
         let is_read = match read_parting(watched) {
             Some(parting) => parting == Parting::HavingReadAll,
             None => {

@@ -205,7 +205,9 @@ async fn greet<B: Backend>(
     let opened = std::time::Instant::now() - dispatcher.arrivals.waited().unwrap_or_default();
     // HTTP/2 opens with "PRI", and no HTTP/1.1 method that we serve begins as that does.
     let is_http2 = opening == *b"PR";
-    let watch = |socket: &TcpStream, is_http2: bool| (!is_http2 && dispatcher.backend.follows_answers()).then(|| dispatcher.receipts.watch(socket));
+    let watch = |socket: &TcpStream, is_http2: bool| {
+        (!is_http2 && dispatcher.backend.follows_answers()).then(|| dispatcher.receipts.watch(socket))
+    };
     let has_read_all = |socket: &TcpStream| read_parting(socket) == Some(Parting::HavingReadAll);
     let mut socket = Watched { socket, arrivals: dispatcher.arrivals.clone() };
     match tls {

@@ -198,8 +198,11 @@ impl Datastore {
         priority: Priority,
         deadline: Instant,
     ) -> Result<Message, Status> {
-        let start = if caller.stamps.is_some() { Stopwatch::start_for_copy } else { Stopwatch::start };
-        let (watch, admission) = (start(method.into()), self.router.worker().admission());
+        let watch = match caller.stamps {
+            Some(_) => Stopwatch::start_for_copy(method.into()),
+            None => Stopwatch::start(method.into()),
+        };
+        let admission = self.router.worker().admission();
         let mut may_return = None;
         let answer = async {
             let Envelope { project, ends_a_transaction } = Envelope::of(method, &bytes)?;
