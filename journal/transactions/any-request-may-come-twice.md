@@ -36,6 +36,10 @@ We had expected Java over gRPC in the first column. It is still treated as Java.
 
 Our first version took `tonic` for unknown. A test that killed `serve` and repeated its commit on purpose then failed, as a user's would. `tonic` repeats nothing, which a test now shows, so it is exempt.
 
+## What it costs
+
+Four callers of Go's client made plain puts at a durable `serve` for 3 s, on three cores of a very busy machine. The old code made 13,665, 10,586 and 8,610, and the new one 8,729, 9,563 and 9,474, in turn. So it may cost a tenth or more, but the noise is as large. Nothing else was timed.
+
 ## What is left
 
 The list is not synced, so a power cut loses it. A cluster's node still takes the copy of an unknown library that repeats on a new connection.

@@ -177,11 +177,15 @@ async fn a_busy_group_fails_no_lookup_unless_a_transaction_crosses_it() {
     }
 }
 
-#[tokio::test]
-async fn a_note_tells_nothing_of_another_projects_group() {
+/// Whether a lookup is answered whose note names a group of another project, which has had a shared commit.
+async fn is_a_foreign_group_ignored(is_emptied: bool) -> bool {
     let bank = Bank::new().await;
     let other = Client::of("other", &bank.server.address);
     other.commit(None, vec![set("User", 1, 1), set("User", 2, 1)]).await.unwrap();
+    if is_emptied {
+        let delete = pb::mutation::Operation::Delete(key(&[("User", 1)]));
+        other.commit(None, vec![crate::build::mutation(delete)]).await.unwrap();
+    }
     // The asker's own group is too busy to be followed back, which happens only if the noted group has had a shared commit.
     for guest in 1..=70 {
         bank.client.commit(None, vec![set("Own", 1, guest), set("Guest", guest, 1)]).await.unwrap();
@@ -191,7 +195,18 @@ async fn a_note_tells_nothing_of_another_projects_group() {
     let note = postcard::to_stdvec(&BTreeMap::from([(group, Period { from: 0, until: 1 })])).unwrap();
     let mut noted = key(&[("Own", 1)]).encode_to_vec();
     put_bytes(&mut noted, 2000, &[&note]);
-    Library(&bank.server.address, GO).lookup_whole(None, vec![noted]).await.unwrap();
+    Library(&bank.server.address, GO).lookup_whole(None, vec![noted]).await.is_ok()
+}
+
+#[tokio::test]
+async fn a_note_tells_nothing_of_another_projects_group() {
+    assert!(is_a_foreign_group_ignored(false).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 9209:")]
+async fn known_issue_9209_a_note_tells_nothing_of_another_projects_emptied_group() {
+    assert!(is_a_foreign_group_ignored(true).await, "known issue 9209: the refusal shows its shared commit");
 }
 
 #[tokio::test]
