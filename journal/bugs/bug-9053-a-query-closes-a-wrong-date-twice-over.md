@@ -18,4 +18,6 @@ That alone would bring a second rise, with wrong update times until then. So a n
 
 **The cost.** A node that comes back long after a rise waits for one more round of gossip. A commit's stamp reads two more atomic numbers. Neither was timed.
 
+**Where it shows.** At version 15 a rise waits 11 s for the paused node, which then wakes too late for this. The first case therefore needs a cluster at version 14. There it fails without the fix and passes with it, as an independent test has shown.
+
 **The test** is `times_are_true_after_a_rise_whatever_nodes_have_missed`, which runs five real stampers through pauses and cuts at a rise. It fails when either half is taken out, as `that_simulation_catches_each_planted_mistake` shows.

@@ -38,26 +38,26 @@ pub(super) fn from_before_a_rise() -> Status {
 
 impl Call<'_> {
     /// The version that a client means by this `read_time`.
-    pub(super) async fn version_at(&self, time: u64) -> u64 {
+    pub(super) async fn version_at(&self, time: u64) -> Result<u64, Status> {
         self.version_for(None, time).await
     }
 
     /// The same in this transaction, whose time keeps the meaning that it had at its beginning.
-    async fn version_for(&self, handle: Option<Handle>, time: u64) -> u64 {
-        // The offset may be about to rise. A node without a confirmed time says so when the version is used.
-        if self.node.stamp_if_confirmed().is_some() {
-            _ = self.node.stamp_to_use(self.deadline).await;
+    async fn version_for(&self, handle: Option<Handle>, time: u64) -> Result<u64, Status> {
+        // The offset may be about to rise, or have risen without this node's knowledge. An exact version does not depend on it.
+        if time <= quorate_entity::Offsets::EXACT {
+            self.node.stamp_to_use(self.deadline).await.map_err(errors::failed_harmlessly)?;
         }
         let (offsets, now) = (self.router.offsets(), self.node.stamp());
-        match handle.map(|it| self.node.running_time().saturating_sub(it.begun)) {
+        Ok(match handle.map(|it| self.node.running_time().saturating_sub(it.begun)) {
             Some(age) => offsets.version_since(time, now.saturating_sub(age), now),
             None => offsets.version_at(time, now),
-        }
+        })
     }
 
     /// The consistency of a read at a client's `read_time`, in this transaction.
     pub(super) async fn at_time(&self, handle: Option<Handle>, time: u64) -> Result<Consistency, Status> {
-        self.at(self.version_for(handle, time).await).await
+        self.at(self.version_for(handle, time).await?).await
     }
 
     /// The consistency of a read at this version, which must be of the last hour.
@@ -76,7 +76,7 @@ impl Call<'_> {
 
     /// [`Call::at_time`], but it also takes the time of a group that is read, whatever this node's clock shows. A reply may have had that time.
     pub(super) async fn at_for(&self, time: u64, wanted: &Wanted) -> Result<Consistency, Status> {
-        let time = self.version_at(time).await;
+        let time = self.version_at(time).await?;
         let (refusal, reads) = match (self.at(time).await, wanted) {
             (Err(refusal), Wanted::Groups(reads)) if self.router.may_close(time) => (refusal, reads),
             (result, _) => return result,

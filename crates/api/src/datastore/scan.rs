@@ -32,7 +32,7 @@ impl Call<'_> {
     pub(super) async fn scan(&self, scan: Scan) -> Result<Message, Status> {
         let Scan { read, range, groups, time, lists_messages, receiver } = scan;
         let time = match time {
-            Some(time) => match self.version_at(time).await {
+            Some(time) => match self.version_at(time).await? {
                 // An exact version names a state that the scan has chosen itself.
                 version if time <= Offsets::EXACT && self.router.offsets().precedes_a_correction(version) => {
                     return Err(super::read_time::from_before_a_rise());

@@ -237,3 +237,24 @@ async fn a_time_from_before_a_rise_is_refused_and_replies_name_later_ones() {
     })
     .await;
 }
+
+/// The node cannot store the map that has the rise, and so does not adopt it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_with_a_stalled_disk_reads_no_time_under_the_old_offset() {
+    let (rig, clock) = ahead_by("+1d").await;
+    let (east, west) = (rig.client(UsEast), rig.client(UsWest));
+    insist(async || east.commit(None, vec![set("Ahead", 1, 1)]).await).await;
+    rig.inject(Fault::Stall { node: rig.name(UsWest) }).await;
+    clock.set("+0");
+    follow_clocks(&east).await;
+    let written = commit(&east, &[set("Ahead", 1, 100)]).await;
+    let read =
+        async || sum(&west, ConsistencyType::ReadTime(written.update_time.unwrap()), "Ahead", [1]).await;
+    let stalled = read().await;
+    assert!(
+        stalled.as_ref().map_or_else(|it| it.code() == tonic::Code::Unavailable, |&it| it == 100),
+        "{stalled:?}"
+    );
+    rig.inject(Fault::Resume { node: rig.name(UsWest) }).await;
+    assert_eq!(insist(read).await, 100);
+}
