@@ -60,8 +60,10 @@ impl DiskSpace {
 pub enum Purpose {
     /// It can wait, so it stops before it would have any client refused.
     Growing,
-    /// Something that frees room depends on it, so it may use half of the reserve.
+    /// The replica falls behind without it, so it may use half of the reserve.
     KeepingUp,
+    /// Something that frees room depends on it, so it may use most of the reserve.
+    Freeing,
 }
 
 #[derive(Default)]
@@ -115,6 +117,7 @@ fn allowance(purpose: Purpose, free: u64, log: u64, reserve: u64) -> u64 {
             (free + log).saturating_sub(reserve + reserve / 5).min(free.saturating_sub(reserve / 5 * 3))
         }
         Purpose::KeepingUp => free.saturating_sub(reserve / 2),
+        Purpose::Freeing => free.saturating_sub(reserve / 8),
     }
 }
 
@@ -137,7 +140,7 @@ pub fn is_tight(parts: &Parts) -> bool {
     parts.is_short_of_room.load(SeqCst) || !has_room(parts, Purpose::Growing)
 }
 
-/// Whether more of an index's rows may be deleted now. A deletion takes room until compaction has brought it to its row. So on a full
+/// Whether more of an index's rows may be deleted now, or written for expiry. A deletion takes room until compaction has brought it to its row. So on a full
 /// disk they come in turns, each of which uses up at most a quarter of what is left. The next begins once the sweep has dropped them.
 pub fn may_delete_rows(parts: &Parts) -> bool {
     let Ok(disk) = DiskSpace::of(&parts.engine.folder.state()) else { return true };
@@ -189,14 +192,14 @@ pub fn note_second_copy(parts: &Parts, bytes: u64) {
 
 /// Measures the room for peers' states. A shard that the node is to take over can wait, but its own must keep up.
 ///
-/// Compaction needs room to drop the states that have been replaced. So copies also pause whenever they have used up half of theirs.
+/// Compaction needs room to drop the states that have been replaced. So copies also pause whenever they have used up a quarter of theirs.
 pub fn measure_for_copies(parts: &Parts) -> RoomForCopies {
     let (is_swept, mut second) = (!parts.sweep.is_late.load(SeqCst), parts.room.second_copies.lock());
     second.take_if(|(_, at)| at.elapsed() > if is_swept { DELETING_TURN } else { LONGEST_PAUSE });
     let garbage = second.map_or(0, |(bytes, _)| bytes);
     drop(second);
     let room = match () {
-        _ if available(parts, Purpose::KeepingUp) < garbage => RoomForCopies::None,
+        _ if available(parts, Purpose::KeepingUp) / 3 < garbage => RoomForCopies::None,
         _ if has_room(parts, Purpose::Growing) => RoomForCopies::Any,
         _ if has_room(parts, Purpose::KeepingUp) => RoomForCopies::Own,
         _ => RoomForCopies::None,
@@ -236,7 +239,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn copies_pause_once_the_states_that_they_replace_take_half_of_their_room() {
+    fn copies_pause_once_the_states_that_they_replace_take_a_quarter_of_their_room() {
         let (_dir, parts) = &crate::open::for_test(1);
         note_second_copy(parts, 1000);
         assert_eq!(measure_for_copies(parts), RoomForCopies::Any);
