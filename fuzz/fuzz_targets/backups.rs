@@ -7,6 +7,8 @@
 
 #[path = "../../crates/backup/src/format.rs"]
 mod format;
+#[path = "../../crates/backup/src/garbage.rs"]
+mod garbage;
 #[path = "../../crates/backup/src/increment.rs"]
 mod increment;
 #[path = "../../crates/backup/src/seal.rs"]
@@ -26,6 +28,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use format::{Footnote, Index, Origin, Piece, Settings};
+use garbage::{Changes, Garbage};
 use increment::{Filling, Increment};
 use libfuzzer_sys::{fuzz_mutator, fuzz_target};
 use quorate_protocol::{Digest, GroupId, Head, Shard};
@@ -68,6 +71,10 @@ impl Bucket {
 
     fn damaged(&self, _: &str, _: impl ToString) -> Error {
         Error::Damaged
+    }
+
+    async fn start_of(&self, _: &str, bytes: u64) -> Result<Option<Bytes>> {
+        Ok(Some(self.0.slice(..self.0.len().min(bytes as usize))))
     }
 
     async fn get_ranges(&self, _: &str, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
@@ -125,7 +132,7 @@ fn read_damaged(sort: u8, damage: &[u8]) {
     let mut backup = Backup::with(usize::from(sort % 3), |seal| {
         let mut file = Filling::new(seal, sort & 4 == 0);
         pieces().iter().for_each(|piece| file.add(GroupId([7; 16]), piece, None));
-        file.finish(&mut Index::default(), 1, &Footnote::default()).concat()
+        file.finish(&mut Index::default(), 1, &Footnote::default(), &Changes::default()).concat()
     });
     let (written, mut file) = (backup.read().unwrap(), backup.bucket.0.to_vec());
     for &[low, high, byte] in damage.as_chunks().0 {

@@ -10,6 +10,14 @@ mod older;
 #[path = "../../crates/quorate/src/data/import/records.rs"]
 mod records;
 
+mod data {
+    pub mod progress {
+        pub fn count(entities: u64) -> String {
+            entities.to_string()
+        }
+    }
+}
+
 use libfuzzer_sys::{fuzz_mutator, fuzz_target};
 use prost::Message;
 use quorate_entity::{Mutation, pb, put_bytes};

@@ -207,6 +207,7 @@ impl Disk for Heads {
             digests_before: vec![Digest::default(); entries.len()],
             outcomes: outcomes.collect(),
             is_damaged: false,
+            undo: quorate_protocol::Undo::Kept(0),
         })
     }
 
