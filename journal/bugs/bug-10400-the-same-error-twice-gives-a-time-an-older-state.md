@@ -1,6 +1,6 @@
 # Bug 10400: after the same error twice, a reply's `read_time` shows an older state
 
-**Who found it.** An independent test of the core suspected it. Its load showed it again, six times in 200 s: the clocks were put right, and made the same error some seconds later. A read at a reply's time then showed the state from the first error.
+**Who found it.** An independent test of the core suspected it, and a later one showed it as bug 10951. The first test's load showed it again, six times in 200 s: the clocks were put right, and made the same error some seconds later. A read at a reply's time then showed the state from the first error.
 
 **The cause.** A time that is yet to come was taken for one of the last wrong date, and was accepted for an hour after the rise. When the clocks leap again, some nodes follow a moment before the others. A node that had not yet followed then gave the new time its old meaning.
 
