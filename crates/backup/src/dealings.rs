@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quorate_entity::{Dealing, Taken, dealing, numbers_taken, shared_version};
+use prost::Message;
+use quorate_entity::{Counter, Dealing, counters_of, dealing, is_entity, pb, shared_version};
 use quorate_protocol::{GroupId, Shard, Txn, TxnId};
 
 use crate::format::Piece;
@@ -15,6 +16,12 @@ fn chain_of(backup: &Backup, group: GroupId) -> Result<(Shard, u64)> {
     Ok((shard, backup.bucket.list(&increment::folder(shard))?.into_keys().next_back().unwrap_or(1)))
 }
 
+/// A group's history from some time before this version on.
+fn stretch_from(backup: &Backup, group: GroupId, version: u64) -> Result<Stretch> {
+    let (shard, end) = chain_of(backup, group)?;
+    Stretch::find(backup, shard, end, Some([u64::MAX, version]), &|it| it == group)
+}
+
 /// Shows each of a group's transactions with its slot, from some time before this version on.
 fn each_transaction(
     backup: &Backup,
@@ -22,9 +29,7 @@ fn each_transaction(
     version: u64,
     mut take: impl FnMut(&Txn, u64),
 ) -> Result<()> {
-    let (shard, end) = chain_of(backup, group)?;
-    let stretch = Stretch::find(backup, shard, end, Some([u64::MAX, version]), &|it| it == group)?;
-    stretch.read_pieces(backup, &mut |groups| {
+    stretch_from(backup, group, version)?.read_pieces(backup, &mut |groups| {
         for (_, piece) in groups.into_values().flatten() {
             let Some(Piece::Run { first, entries, .. }) = piece else { continue };
             for (entry, slot) in entries.iter().zip(first.0..) {
@@ -35,10 +40,22 @@ fn each_transaction(
     })
 }
 
-/// Shows the numbers that a group's commits have asked for since that time, and some earlier ones, as far as the backup has its log.
-pub fn numbers_since(backup: &Backup, group: GroupId, time: u64, mut take: impl FnMut(Taken)) -> Result<()> {
-    let version = backup.tally()?.version_at(time);
-    each_transaction(backup, group, version, |txn, _| numbers_taken(txn).into_iter().for_each(&mut take))
+/// The highest count that each of a group's counters has had after that time, as far as the backup has its log.
+pub fn counts_since(backup: &Backup, group: GroupId, time: u64) -> Result<BTreeMap<Counter, Option<i64>>> {
+    let (version, mut counts) = (backup.tally()?.version_at(time), BTreeMap::new());
+    each_transaction(backup, group, version, |txn, _| {
+        counts.extend(counters_of(txn).into_iter().map(|counter| (counter, None)))
+    })?;
+    stretch_from(backup, group, version)?.replay(backup, &mut |key, row| {
+        let stored = row.filter(|_| is_entity(key)).and_then(|it| pb::EntityResult::decode(it.clone()).ok());
+        let is_root = |it: &pb::Entity| it.key.as_ref().is_some_and(|key| key.path.len() == 1);
+        if let Some(root) =
+            stored.filter(|it| it.version as u64 > version).and_then(|it| it.entity).filter(is_root)
+        {
+            counts.iter_mut().for_each(|(counter, count)| *count = counter.count_in(&root).max(*count));
+        }
+    })?;
+    Ok(counts)
 }
 
 /// The groups that have shared a transaction or a message with this one after that time, as far as the backup has its log.

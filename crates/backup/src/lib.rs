@@ -38,7 +38,7 @@ mod tally;
 
 pub use backup::{Backup, TallyFile};
 pub use chain::{Chain, Draft, Saving};
-pub use dealings::{numbers_since, partners_since};
+pub use dealings::{counts_since, partners_since};
 pub use error::{Error, Result, parse_time, show_time};
 pub use format::{Appended, Dating, Exceptions, Label, Origin, Settings, Tally};
 pub use garbage::Garbage;

@@ -1,7 +1,7 @@
 //! Making one group's state at some time out of its pieces.
 
 use bytes::Bytes;
-use quorate_entity::{MemoryRows, is_entity, is_of_queue, shared_version, version_of};
+use quorate_entity::{MemoryRows, Observer, is_entity, is_of_queue, shared_version, version_of};
 use quorate_protocol::{GroupId, Slot};
 use quorate_storage::{Milestone, Replay};
 
@@ -66,14 +66,18 @@ impl Rebuild {
         }
     }
 
-    pub fn add(&mut self, piece: Piece, span: Span) -> Result<(), Flaw> {
+    /// The `observer` is told of each row of an image, and of each entity that an entry writes.
+    pub fn add(&mut self, piece: Piece, span: Span, observer: &mut Observer) -> Result<(), Flaw> {
         let group = self.group;
         let wrong =
             |what: &dyn std::fmt::Display| Flaw::Wrong(format!("cannot be used for group {group}: {what}"));
         match piece {
             _ if self.is_done => {}
             Piece::ImageStart => self.image.clear(),
-            Piece::ImageRows(rows) => self.image.extend(rows.into_iter().map(|(key, row)| (key.into(), row))),
+            Piece::ImageRows(rows) => {
+                rows.iter().for_each(|(key, row)| observer(key, Some(row)));
+                self.image.extend(rows.into_iter().map(|(key, row)| (key.into(), row)));
+            }
             Piece::ImageEnd { milestone, gap_after } => {
                 let rows = MemoryRows(self.image.drain(..).collect());
                 let version = version_of(&rows).map_err(|error| wrong(&error))?.unwrap_or(0);
@@ -113,7 +117,11 @@ impl Rebuild {
                     // The entry's stamp can give a step of a queue a later version than the step names.
                     let is_shared = entry.txns.iter().any(|txn| shared_version(txn).is_some());
                     let time = if is_shared { self.whole_until } else { self.time };
-                    if state.advance(entry, time).map_err(|error| wrong(&error.cause()))?.is_break() {
+                    if state
+                        .advance_observed(entry, time, observer)
+                        .map_err(|error| wrong(&error.cause()))?
+                        .is_break()
+                    {
                         self.is_done = true;
                         return Ok(());
                     }

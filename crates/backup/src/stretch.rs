@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
+use quorate_entity::Observer;
 use quorate_protocol::{Digest, GroupId, Shard, Slot};
 use quorate_storage::log_digest_after;
 use rustc_hash::FxHashSet;
@@ -318,11 +319,31 @@ impl Stretch {
         }
     }
 
-    fn rebuild_one(&self, backup: &Backup, group: GroupId, mut pieces: Pieces) -> Result<Rebuild> {
+    fn rebuild_one(&self, backup: &Backup, group: GroupId, pieces: Pieces) -> Result<Rebuild> {
+        self.feed(backup, Rebuild::new(group, self.times), pieces, &mut |_, _| {})
+    }
+
+    /// Shows the `observer` each row that its groups have had, up to its last increment.
+    pub fn replay(&self, backup: &Backup, observer: &mut Observer) -> Result<()> {
+        self.read_pieces(backup, &mut |complete| {
+            complete.into_iter().try_for_each(|(group, pieces)| {
+                self.feed(backup, Rebuild::new(group, LATEST), pieces, observer).map(drop)
+            })
+        })
+    }
+
+    fn feed(
+        &self,
+        backup: &Backup,
+        mut rebuild: Rebuild,
+        mut pieces: Pieces,
+        observer: &mut Observer,
+    ) -> Result<Rebuild> {
         pieces.sort_unstable_by_key(|(place, _)| *place);
-        let mut rebuild = Rebuild::new(group, self.times);
         for (file, piece) in pieces.into_iter().map_while(|((file, ..), piece)| Some((file, piece?))) {
-            rebuild.add(piece, self.span_of(file)).map_err(|flaw| self.explain(backup, file, flaw))?;
+            rebuild
+                .add(piece, self.span_of(file), observer)
+                .map_err(|flaw| self.explain(backup, file, flaw))?;
         }
         Ok(rebuild)
     }

@@ -119,8 +119,8 @@ pub use stored::{keys_of, root_of};
 pub use validate::validate_row;
 pub use value::{MEANING_VECTOR, SECONDS, timestamp};
 pub use write::{
-    Applied, Commit, Committed, Dealing, Fingerprint, Finish, Format, Holder, Intent, Mutation,
-    NEEDS_UPGRADE, NOT_EMPTY, Observer, Outcome, Overlay, Record, Taken, Window, apply, apply_observed,
-    dealing, erased_at, is_sealed, later_format, numbers_taken, proposed_entities, seal, shared_version,
-    shows_erasure, unseal,
+    Applied, Commit, Committed, Counter, Dealing, Fingerprint, Finish, Format, Holder, Intent, Mutation,
+    NEEDS_UPGRADE, NOT_EMPTY, Observer, Outcome, Overlay, Record, Window, apply, apply_observed, counters_of,
+    dealing, erased_at, is_sealed, later_format, proposed_entities, seal, shared_version, shows_erasure,
+    unseal,
 };

@@ -112,7 +112,7 @@ impl<R: Rows> Replay<R> {
     }
 
     /// The same, and it tells the `observer` what the whole entry writes.
-    pub(crate) fn advance_observed(
+    pub fn advance_observed(
         &mut self,
         entry: &Entry,
         time: u64,

@@ -352,11 +352,11 @@ pub enum Dealing {
     With(Vec<GroupId>),
 }
 
-/// The numbers that a transaction asks for, whether or not it has applied.
-pub fn numbers_taken(txn: &Txn) -> Vec<super::Taken> {
+/// The counters from which a transaction asks for numbers, whether or not it has applied.
+pub fn counters_of(txn: &Txn) -> Vec<super::Counter> {
     let unpacked = unseal(txn).and_then(unpack);
     let body = unpacked.as_ref().and_then(|it| Body::decode(it));
-    body.iter().flat_map(|(_, body, _)| body.changes()).flat_map(super::Taken::by).collect()
+    body.iter().flat_map(|(_, body, _)| body.changes()).flat_map(super::Counter::of).collect()
 }
 
 /// That, if this is a step of a transaction over several groups or of a queue.

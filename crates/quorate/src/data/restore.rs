@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use prost::Message;
-use quorate_backup::{Backup, Point, Restored, numbers_since, parse_time, partners_since, show_time};
+use quorate_backup::{Backup, Point, Restored, counts_since, parse_time, partners_since, show_time};
 use quorate_entity::pb;
 use quorate_entity::pb::mutation::{ConflictDetectionStrategy, Operation};
 use quorate_protocol::GroupId;
@@ -160,7 +160,7 @@ pub fn run(args: Args) -> Result<()> {
         differences.iter_mut().find(|it| it.key.path.len() == 1).and_then(|it| it.past.as_mut())
         && args.keep_newer
         && newer > 0
-        && let Err(why) = raise_counters(&args, deleted, &present, parse_time(&time)?)
+        && let Err(why) = raise_counters(&args, deleted, parse_time(&time)?)
     {
         remark!("Any counters of {name} may be behind the numbers of the newer entities: {why:#}");
     }
@@ -224,18 +224,15 @@ fn read_past(args: &Args, root: &pb::Key) -> Result<(Entities, String, String)> 
     Ok((entities.collect::<Result<_, _>>()?, show_time(time), partners))
 }
 
-/// Raises the counters of a root that comes back, so that they do not give the numbers of the present entities again.
-fn raise_counters(args: &Args, root: &mut pb::Entity, present: &Entities, time: u64) -> Result<()> {
+/// Raises the counters of a root that comes back, so that they give no number again that they have given since.
+fn raise_counters(args: &Args, root: &mut pb::Entity, time: u64) -> Result<()> {
     let (backup, target) = (args.key.open(&args.from)?, &args.common.target);
     let is_running = backup::status(target)?.running.is_some_and(|running| running.id == backup.label().id);
     let waited = is_running.then(|| backup::wait(target, Duration::MAX));
     let group = quorate_entity::group_of(root.key.as_ref().context("the root has no key")?)?;
-    numbers_since(&backup, group, time, |taken| {
-        let holder = present.get(&taken.key.encode_to_vec()).and_then(|it| it.entity.as_ref());
-        if let Some(number) = holder.and_then(|it| taken.number_in(it)) {
-            taken.raise(root, number);
-        }
-    })?;
+    for (counter, count) in counts_since(&backup, group, time)? {
+        count.into_iter().for_each(|count| counter.raise(root, count));
+    }
     waited.context("this backup does not run, and so may lack the latest of them")?.map(drop)
 }
 

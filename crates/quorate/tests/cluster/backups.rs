@@ -480,6 +480,7 @@ fn a_root_that_comes_back_beside_newer_entities_gives_no_number_twice() {
     desk.run(&format!("quorate backup start --to {url} && quorate backup wait"));
     let time = now();
     deliver("second");
+    desk.run("quorate put User/ada/Archive/1/Message/second uid=2 && quorate delete User/ada/Message/second");
     desk.run("quorate delete User/ada User/ada/Message/first");
     desk.run(&format!("quorate restore --from {url} --time {time} --group User/ada --apply --keep-newer"));
     deliver("third");
