@@ -81,3 +81,20 @@ fn a_read_of_the_recent_past_starts_from_the_state_that_an_earlier_one_has_left(
     assert!(steps_back(41) > 0);
     assert_eq!(steps_back(42), 0);
 }
+
+#[test]
+#[should_panic(expected = "known issue 10005:")]
+fn known_issue_10005_a_group_that_was_just_installed_has_its_states_since_then() {
+    let (peer, fixture) = (Fixture::new(), Fixture::new());
+    fixture.store.keep_history(Duration::from_secs(3600));
+    (1..=20).for_each(|message| peer.apply(1, delivery(1, message, 2000)));
+    let page = quorate_protocol::Disk::export(&peer.store, group(1), None).unwrap().unwrap();
+    quorate_protocol::Disk::install(&fixture.store, group(1), &page).unwrap();
+    fixture.apply(1, delivery(1, 21, 100));
+    let (time, expected) = (version_of(&fixture.view(1)).unwrap().unwrap(), entities(&fixture.view(1)));
+    fixture.apply(1, delivery(1, 22, 100));
+    let past = fixture.store.view_at(&fixture.view(1), time, &|| false).unwrap();
+    assert!(
+        entities(&past.expect("known issue 10005: it has no past until the next checkpoint")) == expected
+    );
+}
