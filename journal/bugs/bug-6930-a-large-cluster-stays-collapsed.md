@@ -22,3 +22,5 @@
 **The fix** is to [believe the node that it is a queue](../network/a-queue-that-many-share.md), and to pass calls on only to regions with room. Making leases and health more patient, which was our first plan, gained nothing.
 
 **The tests** are `when_every_machine_is_full_gateways_send_less_and_nothing_abroad`, `so_they_do_when_the_nodes_report_that_queue_as_their_lag`, `one_full_machine_does_not_tip_over_those_that_have_little_room`, `a_call_waits_for_memory_without_spinning_its_worker_and_the_gateways_are_told`, and those in `route/tests/crowded.rs`.
+
+**Since then,** [pings give way to a queue](bug-9301-pings-keep-a-network-full.md), which has ended a collapse with the same signs on five machines. The large run has not been repeated, so this bug stays open.
