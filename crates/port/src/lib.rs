@@ -206,8 +206,7 @@ async fn greet<B: Backend>(
     // HTTP/2 opens with "PRI", and no HTTP/1.1 method that we serve begins as that does.
     let is_http2 = opening == *b"PR";
     let watch = |socket: &TcpStream, is_http2: bool| {
-        (is_http2 || !dispatcher.backend.follows_answers() || dispatcher.receipts.watch(socket).is_ok())
-            .then_some(())
+        (!is_http2 && dispatcher.backend.follows_answers()).then(|| dispatcher.receipts.watch(socket))
     };
     let has_read_all = |socket: &TcpStream| read_parting(socket) == Some(Parting::HavingReadAll);
     let mut socket = Watched { socket, arrivals: dispatcher.arrivals.clone() };
@@ -216,7 +215,7 @@ async fn greet<B: Backend>(
             if let Ok(Ok(mut socket)) = timeout(HANDSHAKE, tls.accept(socket)).await {
                 dispatcher.is_encrypted.set(true);
                 let is_http2 = socket.get_ref().1.alpn_protocol() == Some(ALPN_HTTP2);
-                watch(&socket.get_ref().0.socket, is_http2)?;
+                let _watching = watch(&socket.get_ref().0.socket, is_http2);
                 Box::pin(converse(&mut socket, is_http2, opened, dispatcher)).await;
                 // Many clients close their socket without ending TLS first, which looks like a break from above.
                 if dispatcher.receipts.awaited() > 0 && has_read_all(&socket.get_ref().0.socket) {
@@ -225,7 +224,7 @@ async fn greet<B: Backend>(
             }
         }
         _ => {
-            watch(&socket.socket, is_http2)?;
+            let _watching = watch(&socket.socket, is_http2);
             let ending = Box::pin(converse(&mut socket, is_http2, opened, dispatcher)).await;
             if let Some(Ending::Left) = ending
                 && has_read_all(&socket.socket)
