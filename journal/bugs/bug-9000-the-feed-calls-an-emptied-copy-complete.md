@@ -1,4 +1,4 @@
-# Bugs 9000, 9108 and 10805: the feed calls an emptied copy complete
+# Bugs 9000, 9108, 10805 and 11001: the feed calls an emptied copy complete
 
 **Found by** two independent tests, of which one recorded the feed's pages.
 
@@ -8,8 +8,8 @@
 
 **The fix.** It is zero while any shard's bookmark lies within a reset (`Position::complete_until`). The position knew that already, so its format is the same.
 
-The first form of the fix counted every reset. But the feed also resets each new group, so a stream of large new groups kept the time at zero, and `--once` took 80 s in place of one. The reset of a group that began after the consumer's version now does not count, and other resets are finished before any further shard is asked (10805).
+The first form of the fix counted every reset. But the feed also resets each new group, so a stream of large new groups kept the time at zero, and `--once` took 80 s in place of one. The reset of a group that began after the consumer's version now does not count, and other resets are finished before any further shard is asked (10805). Such a page at first moved the turn too, and asked the shards that had failed, so one dead shard made most others miss their turns (11001).
 
-**The test** is `no_page_vouches_for_a_copy_that_a_reset_has_emptied`.
+**The tests** are `no_page_vouches_for_a_copy_that_a_reset_has_emptied`, `the_copy_becomes_complete_although_every_pass_resets_a_large_group` and `a_shard_that_fails_within_a_reset_holds_up_no_other`.
 
 **The cost.** `complete_until` no longer only rises, and the other shards wait while a large group is reset.

@@ -32,7 +32,7 @@ A gateway suspects every commit of the minute before a crash. That would have hu
 |---|---|
 | Go 1.29, Java 2.37 over HTTP, ndb 2.7, `google-api-python-client` 2.202, `curl` | Python 2.27 over gRPC and HTTP, Node 10.1, Go's `net/http`, Python's `requests`, and Java 2.37 with its gRPC stub on a plain channel |
 
-We had expected Java over gRPC in the first column. It is still treated as Java. The libraries of Ruby and PHP could not be installed, so Ruby's exemption rests on the earlier reading of its code.
+We had expected Java over gRPC in the first column. It is still treated as Java. Ruby's library could not be installed, and PHP's was not tried, so Ruby's exemption rests on the earlier reading of its code.
 
 Our first version took `tonic` for unknown. A test that killed `serve` and repeated its commit on purpose then failed, as a user's would. `tonic` repeats nothing, which a test now shows, so it is exempt.
 

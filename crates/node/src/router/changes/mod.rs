@@ -100,7 +100,8 @@ impl Router {
                 bytes += size;
                 break;
             }
-            (position.turn, bytes) = ((place + 1) % position.lanes.len(), bytes + size);
+            position.note_asked(place);
+            bytes += size;
             match answer {
                 // The shards that have the bookmarks are down, and hold up only those that would need one too.
                 Ok(Changes::Page { next: Some((_, Some(_))), .. })

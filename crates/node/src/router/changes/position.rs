@@ -133,17 +133,22 @@ impl Position {
         self.lanes.iter().map(|lane| if is_lacking(lane) { 0 } else { lane.since }).min().unwrap_or(0)
     }
 
-    /// The places of the lanes that the next page asks, from its turn on. Resets are finished first, or the copy might never be
+    /// The places of the lanes that the next page asks. Resets are finished first, or the copy might never be
     /// complete. So are all bookmarks, while they take too much.
     pub fn next_lanes(&self, width: usize) -> Vec<usize> {
         let has_room = self.has_room_for_bookmarks();
         let is_urgent = |lane: &Lane| lane.is_within_reset() || (!has_room && lane.bookmark().is_some());
-        let is_choosy = self.lanes.iter().any(|it| is_urgent(it) && !it.has_failed);
-        let from = |first| {
-            let places = first..self.lanes.len();
-            Vec::from_iter(places.filter(|&it| !is_choosy || is_urgent(&self.lanes[it])).take(width))
-        };
-        Some(from(self.turn)).filter(|it| !it.is_empty()).unwrap_or_else(|| from(0))
+        let urgent =
+            (0..self.lanes.len()).filter(|&it| is_urgent(&self.lanes[it]) && !self.lanes[it].has_failed);
+        let urgent = Vec::from_iter(urgent.take(width));
+        if urgent.is_empty() { (self.turn..self.lanes.len()).take(width).collect() } else { urgent }
+    }
+
+    /// Notes that this lane has been asked. One that was asked out of its turn makes no other miss its own.
+    pub fn note_asked(&mut self, place: usize) {
+        if place == self.turn {
+            self.turn = (place + 1) % self.lanes.len();
+        }
     }
 
     /// Whether a lane without a bookmark may get one.
@@ -226,11 +231,30 @@ mod tests {
                 let goes_on = pages[place] % (2 + place % 7) != 0;
                 position.lanes[place]
                     .advance(NOW, goes_on.then(|| (GroupId::default(), Some(bookmark(8, true)))));
-                position.turn = (place + 1) % pages.len();
+                position.note_asked(place);
             }
             position.complete_until()
         });
         assert!(laps.any(|it| it == NOW));
+    }
+
+    #[test]
+    fn a_shard_that_fails_within_a_reset_holds_up_no_other() {
+        let (mut position, mut is_due) = (complete_until(1), true);
+        let (busy, failing, reset) = (0, 2000, || Some((GroupId::default(), Some(bookmark(8, true)))));
+        position.lanes[failing].advance(NOW, reset());
+        for _ in 0..100 {
+            for place in position.next_lanes(128) {
+                match place {
+                    _ if place == failing => position.lanes[place].has_failed = true,
+                    _ if place == busy && is_due => position.lanes[place].advance(NOW, reset()),
+                    _ => position.lanes[place].advance(NOW, None),
+                }
+                is_due ^= place == busy;
+                position.note_asked(place);
+            }
+        }
+        assert_eq!(position.lanes.iter().filter(|it| it.since < NOW).count(), 1);
     }
 
     #[test]
@@ -241,7 +265,7 @@ mod tests {
                 pages[place] += 1;
                 let next = (pages[place] < 3).then(|| (GroupId::default(), Some(bookmark(6000, false))));
                 position.lanes[place].advance(NOW, next);
-                position.turn = (place + 1) % pages.len();
+                position.note_asked(place);
             }
             assert!(position.encode().len() < 3 * MAX_BOOKMARK_BYTES);
         }
