@@ -8,6 +8,6 @@
 
 **The fix.** The node first waits 20 s for room, and logs what it deletes.
 
-**The test** is still missing. The case that first showed it needs a mounted file system.
+**The test** is `a_disk_that_is_full_for_a_moment_does_not_cost_the_old_log`. It asks for more room than any disk has, and checks that the node does not give up at once. The case that first showed it needs a mounted file system.
 
 **The cost.** A node whose own log is in its way is down for 20 s longer. A disk that stays full still costs the backup that log.

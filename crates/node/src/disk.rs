@@ -189,6 +189,15 @@ fn probe(dir: &Path, least: u64) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    /// No disk has this much room. The wait ends only when the node has given up its log, and makes do with less.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_disk_that_is_full_for_a_moment_does_not_cost_the_old_log() {
+        let dir = tempfile::tempdir().unwrap();
+        let waiting = super::wait_for(dir.path(), u64::MAX);
+        let waited = tokio::time::timeout(std::time::Duration::from_secs(4), waiting).await;
+        assert!(waited.is_err(), "it has given up its log at once");
+    }
+
     /// Bug 6006.
     #[test]
     fn a_probe_leaves_its_folder_as_it_was() {

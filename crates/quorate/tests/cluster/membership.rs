@@ -120,22 +120,29 @@ async fn a_silent_node_is_rebuilt_by_itself_and_does_no_harm_when_it_wakes() {
     load.finish(&rig).await;
 }
 
-/// Each node fetches so slowly that the wiped one alone would need half a minute.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_node_that_is_slow_to_refill_is_rebuilt_by_its_region_and_takes_its_share_again() {
-    const GROUPS: i64 = 120;
+const GROUPS: i64 = 120;
+
+/// Each node fetches so slowly that a wiped one alone would need half a minute.
+async fn slow_to_refill() -> Rig {
     let rig = Rig::start_with(|it| {
         (it.regions, it.nodes_per_region, it.shards, it.partitions) = (Some(3), Some(6), Some(30), Some(1));
         it.settings =
             ["workers=1", "cache_mib=16", "rebuild_after_s=8", "catch_up_mbit=1"].map(Into::into).into();
     })
     .await;
-    let (wiped, client) = (&rig.nodes[0], Client::new(&rig.nodes[1].endpoint));
+    let client = Client::new(&rig.nodes[1].endpoint);
     let part = |group| put_noise(group, 1, 200_000);
     for group in 1..=GROUPS {
         eventually("it commits", async || client.commit(None, vec![part(group)]).await.is_ok()).await;
     }
     rig.cluster("rebalance");
+    rig
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_is_slow_to_refill_is_rebuilt_by_its_region_and_takes_its_share_again() {
+    let rig = slow_to_refill().await;
+    let wiped = &rig.nodes[0];
     rig.inject(Fault::Wipe { node: wiped.name.clone() }).await;
     rig.inject(Fault::Start { node: wiped.name.clone() }).await;
     let has_logged = |words: &str| std::fs::read_to_string(&wiped.log).unwrap().contains(words);
@@ -152,6 +159,38 @@ async fn a_node_that_is_slow_to_refill_is_rebuilt_by_its_region_and_takes_its_sh
         assert_eq!(client.lookup(strong, vec![key(&[("Idle", group), ("Part", 1)])]).await.unwrap().len(), 1);
     }
     eventually("all copies are equal", async || rig.try_command("verify").status.success()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 10002:")]
+async fn known_issue_10002_a_node_returns_although_it_loses_its_disk_again_while_its_region_rebuilds_it() {
+    let rig = slow_to_refill().await;
+    let wiped = rig.nodes.last().unwrap();
+    let role = || share(&rig.cluster("list"), &wiped.name).0;
+    let times_left =
+        || std::fs::read_to_string(&wiped.log).unwrap().matches("its region rebuilds its shards").count();
+    // It begins again if the rebuild has ended before the second loss.
+    for attempt in 1.. {
+        assert!(attempt <= 3, "the node has never lost its disk while it was absent");
+        rig.settles().await;
+        let before = times_left();
+        rig.inject(Fault::Wipe { node: wiped.name.clone() }).await;
+        rig.inject(Fault::Start { node: wiped.name.clone() }).await;
+        eventually("it leaves its shards to its region", async || times_left() > before).await;
+        rig.inject(Fault::Wipe { node: wiped.name.clone() }).await;
+        let is_absent = role() == Role::Absent;
+        rig.inject(Fault::Start { node: wiped.name.clone() }).await;
+        if is_absent {
+            break;
+        }
+    }
+    eventually("the rebuild has ended", async || rig.cluster("list").moves_left == 0).await;
+    // A node looks every second whether it can return.
+    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+    let role = role();
+    // A rig that is dropped by a panic keeps its data.
+    drop(rig);
+    assert_eq!(role, Role::Active, "known issue 10002: the node stays absent");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -427,6 +427,47 @@ mod tests {
         assert!(!is_reported());
     }
 
+    /// A step's new tables lie beside the old ones until it ends, so what it writes is the room that it needs.
+    #[test]
+    #[should_panic(expected = "known issue 10500:")]
+    fn known_issue_10500_a_tenth_of_the_tables_size_is_room_enough_to_drop_deleted_rows() {
+        const ROWS: u32 = 100_000;
+        let (_dir, parts) = &crate::open::for_test(1);
+        let (engine, mut random) = (&parts.engine, fastrand::Rng::with_seed(1));
+        let (rows, key) = (engine.family(Family::Rows), |row: u32| [row.to_be_bytes(); 5].concat());
+        engine.change_settings(&crate::engine::settings::compacting(false)).unwrap();
+        // A full disk has let no compaction end, so level 0 has gathered rows from all over, and then deletions among them.
+        for first in 0..4 {
+            for row in (first..ROWS).step_by(4) {
+                let mut value = [0; 100];
+                random.fill(&mut value);
+                engine.db.put_cf(rows, key(row), value).unwrap();
+            }
+            crate::checkpoint::take(parts).unwrap();
+        }
+        (0..ROWS).step_by(2).for_each(|row| engine.db.delete_cf(rows, key(row)).unwrap());
+        crate::checkpoint::take(parts).unwrap();
+        parts.retired.lock().sweep(parts);
+
+        let (before, mut most_written) = (engine.sizes().tables, 0);
+        let mut swept = Swept { family: 0, next: Vec::new(), began: 0, whole_began: 0, is_converted: true };
+        let mut tables = list_tables(&engine.db);
+        while let Some(Step { family, first, last, .. }) =
+            swept.next_step(&tables, engine.oldest_snapshot(), 1)
+        {
+            engine.compact(Family::ALL[usize::from(family)], &first, &last, Blobs::AsUsual).unwrap();
+            (swept.family, swept.next) = (family, [&last[..], &[0]].concat());
+            let old = std::mem::replace(&mut tables, list_tables(&engine.db));
+            let new = tables.iter().filter(|it| old.iter().all(|old| old.file.name != it.file.name));
+            most_written = most_written.max(new.map(Table::bytes).sum());
+        }
+        assert!(engine.sizes().tables < before / 3 * 2, "the deleted rows have stayed");
+        assert!(
+            most_written < before / 10,
+            "known issue 10500: a step needs {most_written} bytes beside {before}"
+        );
+    }
+
     #[test]
     fn a_start_finds_the_shards_that_take_room_and_have_no_groups() {
         let (_dir, parts) = crate::open::for_test(4);

@@ -251,3 +251,27 @@ fn a_bad_block_of_a_packed_table_costs_a_few_neighbours_and_is_repaired() {
     assert!((1..=4).contains(&pair.refused().len()), "{:?}", pair.refused());
     pair.repair_until(|| true);
 }
+
+/// The view stands for that of a backup's round, which keeps it for as long as its request hangs.
+#[test]
+#[should_panic(expected = "known issue 9162:")]
+fn known_issue_9162_a_view_of_one_group_does_not_keep_anothers_deleted_data_beyond_the_history() {
+    let disk = Fixture::new();
+    disk.store.raise_version(PACKED).unwrap();
+    disk.store.keep_history(Duration::from_secs(1));
+    disk.apply(1, letter(1, 1, noise(1, 5000)));
+    disk.apply(2, delivery(2, 1, 200_000));
+    disk.store.checkpoint().unwrap();
+    let is_left = || is_stored(disk.path(), &noise(1, 64)[16..48]);
+    assert!(is_left());
+
+    let view = disk.view(2);
+    disk.apply(1, deletion(1, 1));
+    disk.store.checkpoint().unwrap();
+    disk.store.erase_within(Duration::from_secs(1));
+    std::thread::sleep(Duration::from_secs(10));
+    let was_left = is_left();
+    drop(view);
+    eventually("it is erased once the view has gone", || !is_left());
+    assert!(!was_left, "known issue 9162: the view has kept the deleted letter in the tables");
+}
