@@ -10,8 +10,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
@@ -19,10 +18,11 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures_util::task::AtomicWaker;
+use parking_lot::Mutex;
 use quorate_call::Library;
 use quorate_http2::{Connection as Wire, StreamId};
 use quorate_protocol::Instant;
-use quorate_transport::{Parting, read_parting, uptime};
+use quorate_transport::{Parting, has_unacknowledged, read_parting, uptime};
 use rustc_hash::FxHashMap;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
@@ -63,8 +63,8 @@ pub struct Receipts {
 /// What other connections, on any thread, can find out about this one's client.
 #[derive(Default)]
 struct Client {
-    /// Over HTTP/1.1, which has no pings.
-    socket: OnceLock<OwnedFd>,
+    /// Over HTTP/1.1, which has no pings. It is taken out before it closes. A duplicate would halve the connections that a process can have.
+    socket: OnceLock<Mutex<Option<RawFd>>>,
     /// When the last ping that it has answered was made, by the boot clock.
     shown_at: AtomicU64,
     /// Somebody waits for that to reach this time.
@@ -138,8 +138,13 @@ impl Original {
     /// this has the client pinged, so ask again.
     pub fn may_have_been_given_up(&self, Suspect(other, arrived): &Suspect) -> bool {
         let client = &self.client;
+        let has_reconnected = other.first_call.get().is_none_or(|&first| first > self.began);
         if let Some(socket) = client.socket.get() {
-            return read_parting(socket).is_some();
+            // Over a network, only the client may have heard of a break.
+            return socket
+                .lock()
+                .as_ref()
+                .is_none_or(|it| read_parting(it).is_some() || (has_reconnected && has_unacknowledged(it)));
         }
         if Arc::ptr_eq(client, other) || client.shown_at.load(SeqCst) >= arrived.0 {
             return false;
@@ -148,7 +153,6 @@ impl Original {
             client.task.wake();
         }
         // A silent client may only be paused. But a proxy can hide a break for long, and the copy then has a new connection.
-        let has_reconnected = other.first_call.get().is_none_or(|&first| first > self.began);
         (has_reconnected && !self.is_announced.load(SeqCst)) || uptime() < *arrived + HANGS_UP_WITHIN
     }
 }
@@ -179,22 +183,35 @@ impl Receipts {
     }
 }
 
+/// It must be dropped before its socket.
+pub struct Watching(Arc<Client>);
+
+impl Drop for Watching {
+    fn drop(&mut self) {
+        self.0.socket.get().and_then(|socket| socket.lock().take());
+    }
+}
+
 /// Over HTTP/1.1.
 impl Receipts {
-    pub fn watch(&self, socket: impl AsFd) -> io::Result<()> {
-        _ = self.client.socket.set(socket.as_fd().try_clone_to_owned()?);
-        Ok(())
+    pub fn watch(&self, socket: &impl AsRawFd) -> Watching {
+        _ = self.client.socket.set(Some(socket.as_raw_fd()).into());
+        Watching(self.client.clone())
     }
 
     /// Call it when every answer has been written, and no request will follow. Our side must still be open.
     pub async fn conclude(&self, mut socket: impl AsyncRead + AsyncWrite + Unpin) {
         let sent = self.awaited.borrow().get(&ONLY_CALL).and_then(|it| it.sent);
-        let Some((sent, watched)) = sent.zip(self.client.socket.get()) else { return };
+        let Some((sent, ref watched)) = sent.zip(self.client.socket.get().and_then(|it| *it.lock())) else {
+            return;
+        };
         let is_read = match read_parting(watched) {
             Some(parting) => parting == Parting::HavingReadAll,
             None => {
                 let closed = async { socket.shutdown().await.is_ok() && socket.read(&mut [0]).await.is_ok() };
-                timeout((sent + HANGS_UP_WITHIN).since(uptime()), closed).await.unwrap_or(true)
+                timeout((sent + HANGS_UP_WITHIN).since(uptime()), closed)
+                    .await
+                    .unwrap_or_else(|_| !has_unacknowledged(watched))
             }
         };
         self.settle(ONLY_CALL, is_read.then_some(Receipt::Read));
