@@ -167,24 +167,29 @@ async fn known_issue_10002_a_node_returns_although_it_loses_its_disk_again_while
     let rig = slow_to_refill().await;
     let wiped = rig.nodes.last().unwrap();
     let role = || share(&rig.cluster("list"), &wiped.name).0;
-    let times_left =
-        || std::fs::read_to_string(&wiped.log).unwrap().matches("its region rebuilds its shards").count();
-    // It begins again if the rebuild has ended before the second loss.
-    for attempt in 1.. {
-        assert!(attempt <= 3, "the node has never lost its disk while it was absent");
+    let times = |words| std::fs::read_to_string(&wiped.log).unwrap().matches(words).count();
+    let (times_left, times_returned) =
+        (|| times("its region rebuilds its shards"), || times("have all their copies again"));
+    // It begins again if the rebuild has ended before the second loss. Only the log knows at once, since maps spread by gossip.
+    for attempt in 0.. {
+        assert!(attempt < 3, "the node has never lost its disk while it was absent");
         rig.settles().await;
-        let before = times_left();
         rig.inject(Fault::Wipe { node: wiped.name.clone() }).await;
         rig.inject(Fault::Start { node: wiped.name.clone() }).await;
-        eventually("it leaves its shards to its region", async || times_left() > before).await;
+        eventually("it leaves its shards to its region", async || times_left() > attempt).await;
         rig.inject(Fault::Wipe { node: wiped.name.clone() }).await;
-        let is_absent = role() == Role::Absent;
+        let is_absent = times_returned() < times_left();
         rig.inject(Fault::Start { node: wiped.name.clone() }).await;
         if is_absent {
             break;
         }
     }
-    eventually("the rebuild has ended", async || rig.cluster("list").moves_left == 0).await;
+    eventually("the rebuild has ended", async || {
+        let progress = rig.cluster("list");
+        let is_rebuilt = share(&progress, &wiped.name) == (Role::Absent, 0) && progress.moves_left == 0;
+        is_rebuilt || times_returned() == times_left()
+    })
+    .await;
     // A node looks every second whether it can return.
     tokio::time::sleep(std::time::Duration::from_secs(10)).await;
     let role = role();
