@@ -46,6 +46,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Catching up without hurting clients](protocol/coming-back.md). Catching up millions of groups without hurting clients.
 - [Cursors outlast a reboot](protocol/cursors-outlast-a-reboot.md). Listing only the changed groups after a reboot took nineteen twentieths off the lists. It failed no fewer operations, and was hard to test, so it was taken out.
 - [Cuts at closed times](protocol/cuts-at-closed-times.md). How reads, commits and exports use closed times, and what that costs.
+- [Expiry's time never leads a right clock](protocol/expirys-time-never-leads-a-right-clock.md)
 - [A vote forecasts its digest](protocol/forecasts.md). How the votes that choose a slot came to confirm it too, with each entry executed once.
 - [What keeps a hot group from collapsing](protocol/hot-groups.md). What one proposer, batches and many slots in flight are each worth.
 - [A region holds a lease from its first read](protocol/lease-regions-on-the-first-read.md). Learning sooner, forgetting sooner, and not forgetting at an eviction.
@@ -95,9 +96,11 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 
 - [A query's check retraces every write](transactions/a-check-retraces-every-write.md). How a node proves that a transaction's query without an ancestor has had one answer all along.
 - [A gateway decides how a transaction ends](transactions/a-gateway-decides-how-a-transaction-ends.md). A list beside the application replaces a second log, and makes every commit apply at most once.
+- [A guessed note only refuses](transactions/a-guessed-note-only-refuses.md). A note that a port merely remembers never selects an earlier state, equal lookups defer different lists, and only size defers keys.
 - [A mail server on top](transactions/a-mail-server.md). Deliveries take no UID, so they never conflict. Reads of what never changes are snapshot reads, because current ones wait in a busy group.
 - [A mailbox that is put back](transactions/a-mailbox-that-is-put-back.md). How the mail server notices a restore or an import, which take its counters back.
 - [A turn goes to a whole region](transactions/a-turn-goes-to-a-whole-region.md). With provisional reads, a region's transactions read one another's commits before those have reached the leader (bugs 6250 and 6057).
+- [Any request may come twice](transactions/any-request-may-come-twice.md). A caller is expected to repeat a commit unless it has been tested not to, and a single node keeps a commit list.
 - [A transaction takes effect at most once, whatever the clocks say](transactions/at-most-once-without-clocks.md). How long outcomes are kept, without trusting a clock.
 - [What has changed since a version](transactions/changed-since.md). Queries of `__version__` and `__deleted__` let a device synchronise without a counter that conflicts.
 - [Crates for routing and transactions](transactions/crates-for-routing-and-transactions.md). Nodes, gateways and the simulator share that code.
@@ -138,8 +141,10 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Compaction gives way](storage/compaction-gives-way.md). A lower priority, fewer rewrites, and the limits that only terabytes reach.
 - [Staying under twice the live data](storage/disk-space.md). Staying under twice the live data.
 - [Fewer keys](storage/fewer-keys.md). Cost goes by the key, so a small group is one value.
+- [Deleted data is found from what is stored](storage/finding-deleted-data.md). Checkpoints and a slow round over all records find the undo rows and the dropped indexes that a queue has forgotten.
 - [Indexes that carry search and quotas (bugs 1351, 1352, 1353 and 1355)](storage/indexes-for-search-and-quotas.md). Outsized entities, several equalities, and sums that read only an index.
 - [Limits follow the memory](storage/limits-follow-the-memory.md). What grows in a small node under overload, and what it costs to bound that.
+- [One account of room](storage/one-account-of-room.md). Whatever grows a store by its own work asks one account first. A delete that has no room for its copies is confirmed before it is applied.
 - [Packages](storage/packages.md). One binary in a wheel, an archive and a Debian package, with hardware checksums in any build.
 - [Packed tables](storage/packed-tables.md)
 - [Queries without an ancestor](storage/queries-without-an-ancestor.md). Indexes in memory that only name groups, and batches that compare instead of keeping a state.
@@ -147,6 +152,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Sizes by sampling](storage/sizes-by-sampling.md). Nodes count each project's groups and read a random sample of them. So statistics cost a write nothing, and their work does not grow with a node's bytes.
 - [The storage engine, and what its settings are worth](storage/storage-engine.md). Why RocksDB, and how little its settings are worth.
 - [Stores of twenty and thirty gigabytes](storage/stores-of-twenty-and-thirty-gigabytes.md). A store of 20 GB converted under kills, and pages over twenty million entities were nearly as quick as over two. A store of 30 GB peaked at 1.34 times its size while its mail was replaced, where the aim is 1.3.
+- [The backup's garbage is found from what is stored](storage/the-backups-garbage-is-found-from-what-is-stored.md)
 - [The backup's secrets](storage/the-backups-secrets.md). Each node has the key and the credentials in files of its own. The map has only the URL and the key's fingerprint.
 - [The cache gives way](storage/the-cache-gives-way.md). Half of an overloaded node's memory was the allocator's, so the node now watches what it really takes.
 - [The level of zstd](storage/the-level-of-zstd.md). The last level is packed with zstd's level 1, and not 3.
@@ -155,6 +161,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [The log waits for the backup](storage/the-log-waits-for-the-backup.md). A backup that lags counts as a peer that is away. Each node reads the tally by itself, and holds its log from a position.
 - [The store in its steady state](storage/the-steady-state.md). Why a write cost more with every minute, and how much of that is left.
 - [One sweep converts, bounds garbage and erases](storage/the-sweep.md)
+- [Version 15 begins](storage/version-15-begins.md)
 - [What an apply costs](storage/what-an-apply-costs.md). Execute once, keep undo steps in the record, and ask RocksDB less. It gained a fifth, and we had hoped for half.
 
 ## The network and the client port
@@ -200,6 +207,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Beside etcd and Cassandra](speed/beside-etcd-and-cassandra.md). The last whole run of the comparison, on code without gateways.
 - [Beyond saturation](speed/beyond-saturation.md). No single change of version 14 explains bug 6602. Both versions lose writes to reads, refusals and calls that go abroad. Retries now get a shorter queue, and a worker with idle time holds no commits.
 - [Calls and votes share packets](speed/calls-and-votes-share-packets.md). Under load, a gateway's calls for one node take one link, and links write at most once in a beat (bug 6150).
+- [Calls wait for a repair](speed/calls-wait-for-a-repair.md)
 - [Commits give way first](speed/commits-give-way-first.md). What a cluster does with twice the load that its cores carry, and with the backlog afterwards.
 - [Counting the steps of a write](speed/counting-the-steps-of-a-write.md). Which steps could still be dropped, and what each gave.
 - [Every millisecond of a transaction](speed/every-millisecond-of-a-transaction.md). Nothing waits for a window at a node that has time.
@@ -280,6 +288,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Crashing the real store](testing/crashing-the-real-store.md). Images of a power cut before every sync, forty planted bugs, and four real ones.
 - [Disks and the upgrade](testing/disks-and-the-upgrade.md)
 - [Do the tests of real processes bite?](testing/do-the-process-tests-bite.md). Planted bugs against the tests of real processes.
+- [A search for errors of writes that commands drop](testing/dropped-errors-of-writes-in-commands.md)
 - [Earlier faults, tried again](testing/earlier-faults-tried-again.md). The scripts of earlier faults were run against `b98dc09d`. No fault has returned. The known issues 46 and 261 are still there.
 - [An independent test of expiry, declared indexes and the feed](testing/expiry-indexes-and-the-feed.md)
 - [Faults that the check lacked: how we missed thirty](testing/faults-that-the-check-lacked.md). How our checks missed thirty faults of disks, identity, clocks and tokens.
@@ -323,6 +332,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [The review of the fixes](testing/the-review-of-the-fixes.md). What independent reviews found in the fixes for the outside audit, and in their tests.
 - [The scripts on the final code](testing/the-scripts-on-the-final-code.md). The 86 independent scripts for the bugs of `729cc945` were run twice against `73561866`. None showed its bug. Two have a set-up that can fail, and both passed once that was adapted.
 - [The simulator runs what is shipped](testing/the-simulator-runs-what-is-shipped.md)
+- [The independent tests beside version 15's first fixes](testing/the-tests-of-version-15s-first-fixes.md)
 - [The promises of version 13, and their verdicts](testing/the-verdicts-of-version-13.md)
 - [Variations on operators' slips and on credentials](testing/variations-on-slips-and-credentials.md). What an independent review tried with real nodes, and the five bugs that it found.
 - [The WAN emulator](testing/wan-emulator.md). Five regions on one machine, without root.

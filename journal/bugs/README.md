@@ -838,3 +838,122 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 7083: stopped regions do not count as dark](bug-7083-stopped-regions-do-not-count-as-dark.md)
 - [Bug 7090: a chosen copy stops again](bug-7090-a-chosen-copy-stops-again.md)
 - [Bug 7092: a region hardly catches up](bug-7092-a-region-hardly-catches-up.md)
+- [Bugs 9000, 9108, 10805 and 11001: the feed calls an emptied copy complete](bug-9000-the-feed-calls-an-emptied-copy-complete.md)
+- [Bug 9001: a fast boot clock makes entities expire early](bug-9001-a-fast-boot-clock-makes-entities-expire-early.md)
+- [Bug 9002: a node that is not ready gives errors without a call's id](bug-9002-errors-without-a-calls-id.md)
+- [Bug 9003: one query ends every project's snapshot reads without a majority](bug-9003-one-query-ends-every-projects-snapshot-reads.md)
+- [Bug 9050: a `read_time` from before a rise lacks acknowledged writes](bug-9050-a-time-from-before-a-rise-is-answered.md)
+- [Bug 9051: a snapshot lookup goes backwards after another has deferred its keys](bug-9051-a-snapshot-lookup-goes-backwards.md)
+- [Bug 9052: kept answers take many times their share](bug-9052-kept-answers-take-many-times-their-share.md)
+- [Bug 9053: a node that has missed a correction moves all times to the wrong date](bug-9053-a-query-closes-a-wrong-date-twice-over.md)
+- [Bug 9054: a transaction across a rise stores another time than it reports](bug-9054-a-transaction-across-a-rise-stores-another-time.md)
+- [Bug 9055: a lookup of two groups takes over from an absent leader](bug-9055-a-lookup-of-two-groups-takes-over-from-an-absent-leader.md)
+- [Bug 9056: after a rise, the replies of quiet groups name no `read_time`](bug-9056-after-a-rise-quiet-groups-name-no-read-time.md)
+- [Bug 9057: a note makes a reply exceed 4 MiB](bug-9057-a-note-makes-a-reply-too-large.md)
+- [Bug 9100: `ttl resume` ends a new policy's wait](bug-9100-resume-ends-a-new-policys-wait.md)
+- [Bug 9101: marks name an erased user's senders](bug-9101-marks-name-an-erased-users-senders.md)
+- [Bug 9102: pending groups starve an index's build](bug-9102-pending-groups-starve-an-index-build.md)
+- [Bug 9103: an erased group keeps a key in an outcome](bug-9103-an-erased-group-keeps-a-key-in-an-outcome.md)
+- [Bug 9104: one slow clock at `ttl set` stops expiry](bug-9104-one-slow-clock-at-ttl-set-stops-expiry.md)
+- [Bug 9105: the first policy believes a fast majority](bug-9105-the-first-policy-believes-a-fast-majority.md)
+- [Bug 9106: a busy group fails a lookup that no transaction crosses](bug-9106-a-busy-group-fails-a-lookup.md)
+- [Bug 9107: `__deleted__` gives neither its keys nor `OUT_OF_RANGE`](bug-9107-deleted-gives-neither-its-keys-nor-out-of-range.md)
+- [Bug 9150: one large delete fills every nearly full disk](bug-9150-one-large-delete-fills-every-disk.md)
+- [Bug 9151: an index's build fills every disk](bug-9151-an-index-build-fills-every-disk.md)
+- [Bug 9152: a restart leaves erased entities in the tables](bug-9152-a-restart-leaves-erased-entities-in-the-tables.md)
+- [Bug 9153: a rebuild fills the neighbour's disk](bug-9153-a-rebuild-fills-the-neighbours-disk.md)
+- [Bug 9154: a restart leaves an erased user's index rows](bug-9154-a-restart-leaves-an-erased-users-index-rows.md)
+- [Bug 9155: a node waits for room beside its own old log](bug-9155-a-node-waits-for-room-beside-its-old-log.md)
+- [Bug 9156: a returning node fills its disk with second copies](bug-9156-a-returning-node-fills-its-disk-with-second-copies.md)
+- [Bug 9157: a catch-up over deletes fills the disk](bug-9157-a-catch-up-over-deletes-fills-the-disk.md)
+- [Bug 9158: a segment from the future keeps erased data](bug-9158-a-segment-from-the-future-keeps-erased-data.md)
+- [Bug 9159: shards that have left keep their bytes after a restart](bug-9159-shards-that-have-left-keep-their-bytes.md)
+- [Bug 9160: a damaged store's old log leaves no room to refill](bug-9160-a-damaged-stores-old-log-leaves-no-room-to-refill.md)
+- [Bug 9161: an install loads a group's whole index](bug-9161-an-install-loads-a-groups-whole-index.md)
+- [Bug 9162: a hung backup holds the sweep up in silence](bug-9162-a-hung-backup-holds-the-sweep-up-in-silence.md)
+- [Bug 9200: a month gives every quiet mail folder new UIDs](bug-9200-a-month-gives-a-folder-new-uids.md)
+- [Bug 9202: a later batch leaves Ruby's lost read-only transaction](bug-9202-a-batch-leaves-a-lost-transaction.md)
+- [Bug 9203: recurring pauses keep a commit list from shrinking](bug-9203-recurring-pauses-keep-a-commit-list-from-shrinking.md)
+- [Bug 9204: a second `Rollback` hides false provisional reads](bug-9204-a-second-rollback-hides-false-provisional-reads.md)
+- [Bugs 9205 and 9109: a feed's position outgrows its reply](bug-9205-a-feeds-position-outgrows-its-reply.md)
+- [Bug 9206: Ruby's aggregations count the default database](bug-9206-rubys-aggregations-count-the-default-database.md)
+- [Bug 9207: one abandoned lookup fails all like it for a minute](bug-9207-an-abandoned-lookup-fails-all-like-it.md)
+- [Bug 9208: a lookup whose second reply is lost shows half of a transfer](bug-9208-a-repeated-sequel-is-not-checked.md)
+- [Bug 9209: a token learns when another project's user had a transaction](bug-9209-a-note-names-another-projects-group.md)
+- [Bug 9250: an erased user stays in the backup of a quiet shard](bug-9250-an-erased-user-stays-in-the-backup-of-a-quiet-shard.md)
+- [Bug 9251: a backup is called whole while a node writes beneath a lost mount](bug-9251-a-backup-is-called-whole-while-a-node-writes-beneath-a-lost-mount.md)
+- [Bugs 9252, 10101, 10105 and 10804: the feed trusts a position from a fast clock](bug-9252-the-feed-trusts-a-position-from-a-fast-clock.md)
+- [Bug 9253: one failed delete keeps an expired copy in the backup](bug-9253-one-failed-delete-keeps-an-expired-copy.md)
+- [Bug 9254: a line of `backup erasures` erases another user](bug-9254-a-line-of-backup-erasures-erases-another-user.md)
+- [Bug 9255: the feed ignores a failed sync](bug-9255-the-feed-ignores-a-failed-sync.md)
+- [Bug 9256: a restore of a running backup cannot go on after a crash](bug-9256-a-restore-of-a-running-backup-cannot-go-on.md)
+- [Bug 9257: a crash leaves a file in the backup for good](bug-9257-a-crash-leaves-a-file-in-the-backup-for-good.md)
+- [Bug 9258: a second restore with a restart ends in a salvage](bug-9258-a-second-restore-with-a-restart-ends-in-a-salvage.md)
+- [Bug 9259: an empty sample lets a wrong policy pass](bug-9259-an-empty-sample-passes.md)
+- [Bug 9260: `backup erasures` omits the latest without a word](bug-9260-backup-erasures-omits-the-latest.md)
+- [Bug 9300: a cluster under load stays down after a power cut](bug-9300-a-cluster-under-load-stays-down-after-a-power-cut.md)
+- [Bug 9301: pings keep a network full](bug-9301-pings-keep-a-network-full.md)
+- [Bug 9302: a refused read has already asked the other regions](bug-9302-a-refused-read-has-already-asked-the-other-regions.md)
+- [Bug 9303: a refusal by the class `stalled` names no limit](bug-9303-a-refusal-by-the-class-stalled-names-no-limit.md)
+- [Bug 9350: PHP 2 over HTTP applies a commit twice](bug-9350-php-over-http-applies-a-commit-twice.md)
+- [Bug 9351: one far date stops the import of a whole export](bug-9351-one-far-date-stops-a-whole-import.md)
+- [Bug 9352: a policy for a property with a dot deletes nothing](bug-9352-a-policy-for-a-dotted-property-deletes-nothing.md)
+- [Bug 9353: an import changes vectors and drops two meanings](bug-9353-an-import-changes-vectors-and-drops-meanings.md)
+- [Bug 9354: an import leaves out the kinds `__` and `___`](bug-9354-an-import-leaves-out-kinds-of-underscores.md)
+- [Bug 9355: Python's discovery client applies a commit twice](bug-9355-the-discovery-client-applies-a-commit-twice.md)
+- [Bug 9356: nothing expires at a store that refuses checksums](bug-9356-nothing-expires-at-a-store-that-refuses-checksums.md)
+- [Bug 9357: the environment outranks `backup.env`](bug-9357-the-environment-outranks-backup-env.md)
+- [Bug 9358: the manual's `copy_user` fails after many deletions](bug-9358-copy-user-fails-after-many-deletions.md)
+- [Bug 9359: a block of zeros in an export gives one user another's data](bug-9359-a-block-of-zeros-in-an-export-gives-one-user-anothers-data.md)
+- [Bug 9400: a test depends on the machine's uptime](bug-9400-a-test-depends-on-the-uptime.md)
+- [Bugs 9500, 10800 and 10801: the documented transaction gives a number twice](bug-9500-a-transaction-gives-a-number-twice.md)
+- [Bug 9501: the console counts cancelled copies as failures](bug-9501-the-console-counts-cancelled-copies.md)
+- [Bug 9502: `top` denies that one group makes a shard hot](bug-9502-top-denies-that-one-group-makes-a-shard-hot.md)
+- [Bug 9503: a slow query without an ancestor is logged without its shape](bug-9503-a-slow-query-is-logged-without-its-shape.md)
+- [Bug 9504: no index helps a narrow range with an order by another property](bug-9504-no-index-helps-a-narrow-range-with-another-order.md)
+- [Bug 9505: `erase` understates how long a backup keeps a user](bug-9505-erase-understates-how-long-a-backup-keeps-a-user.md)
+- [Bugs 9506 and 9509: dead links, and a warning that does not apply](bug-9506-the-manual-has-dead-links.md)
+- [Bug 9507: a large trash expires late](bug-9507-a-large-trash-expires-late.md)
+- [Bug 9508: the manual's program cannot erase a large mailbox](bug-9508-the-manuals-program-cannot-erase-a-large-mailbox.md)
+- [Bug 9550: Java over gRPC is invited to repeat a commit](bug-9550-java-over-grpc-is-invited-to-repeat-a-commit.md)
+- [Bug 9551: a gateway passes the copies of libcurl and httplib2](bug-9551-a-gateway-passes-the-copies-of-unknown-callers.md)
+- [Bug 9552: a small lookup is deferred, and shows half of a transfer](bug-9552-a-small-lookup-is-deferred.md)
+- [Bug 9553: a sweep deletes the bytes of mail that is being imported](bug-9553-a-sweep-deletes-the-bytes-of-an-import.md)
+- [Bug 9554: an export fails after a single node's clock is set back](bug-9554-an-export-fails-after-a-clock-is-set-back.md)
+- [Bug 9555: a wrapper script hides a gateway's container](bug-9555-a-wrapper-script-hides-a-gateways-container.md)
+- [Bug 9556: a pause takes Ruby's lookup out of its transaction](bug-9556-a-pause-takes-rubys-lookup-out-of-its-transaction.md)
+- [Bug 9557: a cursor lends its end to another program's query](bug-9557-a-cursor-lends-its-end-to-another-query.md)
+- [Bug 10001: a transaction that begins after a rise reads under the old offset](bug-10001-a-transaction-after-a-rise-reads-under-the-old-offset.md)
+- [Bug 10002: a node that loses its disk while it is absent never returns](bug-10002-a-node-that-loses-its-disk-while-absent-never-returns.md)
+- [Bug 10003: one slow clock refuses every follower of a salvaged shard](bug-10003-a-slow-clock-refuses-followers-after-a-salvage.md)
+- [Bug 10004: a slow region's clients hold up a popular entity](bug-10004-a-slow-regions-clients-hold-up-a-popular-entity.md)
+- [Bug 10005: a group that has moved has no past until a checkpoint](bug-10005-a-group-that-has-moved-has-no-past-until-a-checkpoint.md)
+- [Bug 10100: the mail server says NO to a command that has deleted mail](bug-10100-the-mail-server-says-no-to-what-has-applied.md)
+- [Bug 10102: a single-use transaction ignores its previous one](bug-10102-a-single-use-transaction-ignores-its-previous-one.md)
+- [Bug 10103: the reply to a GQL query can exceed 4 MiB](bug-10103-the-reply-to-gql-exceeds-4-mib.md)
+- [Bugs 10200 to 10202: the folders and the nodes of `8ca22a63` are not understood](bug-10200-the-folders-of-version-14-do-not-open.md)
+- [Bug 10400: after the same error twice, a reply's `read_time` shows an older state](bug-10400-the-same-error-twice-gives-a-time-an-older-state.md)
+- [Bug 10401: a notice of a rise lapses although only its author has it](bug-10401-a-notice-lapses-that-only-its-author-has.md)
+- [Bug 10500: a full disk has no room to compact](bug-10500-a-full-disk-has-no-room-to-compact.md)
+- [Bug 10600: `restore --keep-newer` sets a deleted root's counter back](bug-10600-keep-newer-sets-a-deleted-roots-counter-back.md)
+- [Bug 10700: a read waits for a shard's fence that has failed](bug-10700-a-read-waits-for-a-fence-that-has-failed.md)
+- [Bug 10802: after a fast clock, a single node's new policy waits for that date](bug-10802-a-new-policy-waits-for-a-fast-date.md)
+- [Bug 10803: `ttl set` takes two policies' names for a kind and its property](bug-10803-two-names-pass-for-a-kind-and-its-property.md)
+- [Bug 10806: expiry keeps a fast date after some clocks are put right](bug-10806-expiry-keeps-a-fast-date-after-clocks-are-put-right.md)
+- [Bug 10850: `restore --keep-newer` brings back a stub in place of the root](bug-10850-keep-newer-brings-back-a-stub.md)
+- [Bug 10851: `backup erasures` lists nothing while the backup is stuck](bug-10851-backup-erasures-lists-nothing-while-the-backup-is-stuck.md)
+- [Bug 10852: an interrupted first copy keeps an erased user for good](bug-10852-an-interrupted-first-copy-keeps-an-erased-user.md)
+- [Bug 10853: an export of a once-erased group loops at an older node](bug-10853-an-export-of-an-erased-group-loops-at-an-older-node.md)
+- [Bug 10854: a moment of a full disk costs the backup its log](bug-10854-a-moment-of-a-full-disk-costs-the-backup-its-log.md)
+- [Bug 10855: a new policy deletes nothing on full disks](bug-10855-a-new-policy-deletes-nothing-on-full-disks.md)
+- [Bug 10856: an import says that it has all other entities of a damaged file](bug-10856-an-import-says-it-has-all-others-of-a-damaged-file.md)
+- [Bug 10900: libcurl repeats a commit over HTTP/2](bug-10900-libcurl-repeats-a-commit-over-http-2.md)
+- [Bug 10901: a get is refused five times after lookups that have finished](bug-10901-a-get-is-refused-after-finished-lookups.md)
+- [Bug 10902: connections take all of a single node's files](bug-10902-connections-take-all-of-a-single-nodes-files.md)
+- [Bug 10903: lookups of different groups that defer the same key show half of a transfer](bug-10903-lookups-of-different-groups-share-a-note.md)
+- [Bug 10904: a small reply in a transaction defers keys for work](bug-10904-a-small-reply-in-a-transaction-defers-keys.md)
+- [Bug 10905: a single node applies a commit twice if only the client hears of the break](bug-10905-only-the-client-hears-of-a-break.md)
+- [Bug 10906: an old gateway has Go's snapshot lookups refused](bug-10906-an-old-gateway-has-snapshot-lookups-refused.md)
+- [Bug 10950: a node with a stalled disk reads a time under the old offset](bug-10950-a-stalled-node-reads-under-the-old-offset.md)
+- [Bug 11000: `restore --keep-newer` misses a number that has moved](bug-11000-keep-newer-misses-a-number-that-has-moved.md)
+- [Bug 11002: a full node never takes the small state that would free it](bug-11002-a-full-node-never-takes-the-state-that-would-free-it.md)

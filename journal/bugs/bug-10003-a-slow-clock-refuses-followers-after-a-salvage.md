@@ -7,3 +7,5 @@
 **The fix.** Workers go by the node's corrected clock. No other code in a node compares a version with the machine's clock, except for a restore, which comes before any other clock can be heard.
 
 **The test** is `a_version_that_a_salvage_has_lost_is_out_of_range`, whose node now gets a slow clock.
+
+A test of the clients found the same bug, as 10104.

@@ -13,8 +13,9 @@
 | Those of room, erasure, the backup and the importer | 10850 to 10856 | All but 10852 |
 | Those of repeated commits and deferred keys | 10900 to 10906 | 10901, 10902 and 10906 |
 | Those of overload and of stamps | 10950, 10951 | None |
+| The second fixes, but for those of the clients | 11000 to 11002 | 11001 and 11002 |
 
-So a second reader found a new bug in every batch but one. Most of those were refusals that were too wide.
+So a second reader found a new bug in every batch but one. Most of those were refusals that were too wide. The fixes of 10900 to 10906, 10950, 11000 and 11001 have had no second reader.
 
 ## The records
 
@@ -41,8 +42,12 @@ The script of bug 9053 passes at version 15 even without the fix, because a rise
 
 [Bug 9400](../bugs/bug-9400-a-test-depends-on-the-uptime.md) had failed a whole run of CI. The short runs of the check drew a new seed each time, so one commit could pass and then fail. They now have fixed seeds, and the soak still draws new ones. The tests of known issues stay in CI.
 
+Two failures showed when the suite first ran on the merged fixes. The test of the schema lacked the fields that are not stored. And a waiting call's task had outgrown its size class, so 27,000 calls took 157 MiB where 128 are allowed. The task was made smaller, and they take 124 MiB.
+
 ## Leads that nobody has followed
 
+- A copy waits for room even if its node's vote is needed, which could block deletes too.
+- A restarted node with a fast clock may briefly hear only fast clocks, and then expire entities early.
 - S3's error text reaches the logs and `backup status` unfiltered, even if it echoes a session token.
 - An empty commit takes its `commit_time` from the gateway's clock.
 - A single node seems to store a running time of 30 s as it starts, before its clock is confirmed.
