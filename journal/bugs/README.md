@@ -957,3 +957,6 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 10950: a node with a stalled disk reads a time under the old offset](bug-10950-a-stalled-node-reads-under-the-old-offset.md)
 - [Bug 11000: `restore --keep-newer` misses a number that has moved](bug-11000-keep-newer-misses-a-number-that-has-moved.md)
 - [Bug 11002: a full node never takes the small state that would free it](bug-11002-a-full-node-never-takes-the-state-that-would-free-it.md)
+- [Bug 11200: every commit of Java's own HTTP client gets an error](bug-11200-every-commit-of-javas-own-client-gets-an-error.md)
+- [Bug 11201: a refused lookup is refused again for a minute](bug-11201-a-refused-lookup-is-refused-for-a-minute.md)
+- [Bug 11202: libcurl repeats a commit on a shared connection](bug-11202-libcurl-repeats-a-commit-on-a-shared-connection.md)

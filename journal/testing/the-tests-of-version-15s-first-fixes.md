@@ -14,8 +14,9 @@
 | Those of repeated commits and deferred keys | 10900 to 10906 | 10901, 10902 and 10906 |
 | Those of overload and of stamps | 10950, 10951 | None |
 | The second fixes, but for those of the clients | 11000 to 11002 | 11001 and 11002 |
+| The second fixes of the clients | 11200 to 11202 | 11200 and 11201 |
 
-So a second reader found a new bug in every batch but one. Most of those were refusals that were too wide. The fixes of 10900 to 10906, 10950, 11000 and 11001 have had no second reader.
+So a second reader found a new bug in every batch but one. Most of those were refusals that were too wide. The fix of 11200 has had no second reader, and those of 10950, 11000 and 11001 were only read.
 
 ## The records
 

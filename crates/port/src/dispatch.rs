@@ -303,13 +303,21 @@ impl<B: Backend> Dispatcher<B> {
     /// that may do so gets one request on each. A browser keeps its connection to the console.
     fn must_end_after<T>(&self, request: &Request<T>) -> bool {
         let headers = request.headers();
+        let agent = headers.text("user-agent");
         let is_console = || {
             !request.uri().path().starts_with(rest::PREFIX)
-                && headers.text("user-agent").is_some_and(|it| it.starts_with("Mozilla/"))
+                && agent.is_some_and(|it| it.starts_with("Mozilla/"))
+        };
+        // HTTP/2 announces the end before the answer, and Java's and Python's own clients then drop an answer that is on its way.
+        let bears_the_end = || {
+            request.version() != Version::HTTP_2
+                || agent
+                    .is_none_or(|it| ["curl", "PycURL", "GuzzleHttp"].iter().any(|name| it.contains(name)))
         };
         self.backend.prevents_copies()
             && Conduct::of(Library::of(headers), headers).resends == Resends::Perhaps
             && !is_console()
+            && bears_the_end()
     }
 
     /// Tells the connection's credit how a call has ended.

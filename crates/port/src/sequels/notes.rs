@@ -203,6 +203,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue 11201:")]
+    fn known_issue_11201_a_refusal_after_a_finished_lookup_drops_its_note() {
+        let (mut notes, now) = (Notes::default(), Instant::now());
+        notes.add(1, note(1), now);
+        notes.spend(1, now);
+        notes.add(1, note(1), now);
+        notes.close(1);
+        assert!(
+            notes.of(1, now + 2 * KEPT_WHEN_SPENT).is_empty(),
+            "known issue 11201: the note refuses each retry"
+        );
+    }
+
+    #[test]
     fn the_oldest_notes_make_room() {
         let (mut notes, start) = (Notes::default(), Instant::now());
         let note = Note { content: vec![0; 1 << 20].into(), states: 0 };

@@ -91,6 +91,15 @@ async fn a_node_refuses_exactly_the_commits_that_their_library_may_repeat_and_a_
     drop(reply.await.unwrap());
     let ended = tokio::time::timeout(std::time::Duration::from_secs(25), connection).await;
     assert!(ended.is_ok(), "an unknown caller keeps its connection over HTTP/2");
+    let (mut calls, connection) =
+        h2::client::handshake(TcpStream::connect(&node.endpoint).await.unwrap()).await.unwrap();
+    tokio::spawn(connection);
+    for _ in 0..3 {
+        let request = ureq::http::Request::get(format!("http://{}/readyz", node.endpoint));
+        let request = request.header("user-agent", "Java-http-client/17").body(()).unwrap();
+        calls = calls.ready().await.unwrap();
+        calls.send_request(request, true).unwrap().0.await.expect("Java's own client keeps its connection");
+    }
     for (at, library, expected) in [(node, "curl", false), (node, PYTHON, true), (gateway, "curl", true)] {
         assert_eq!(keeps_the_connection(at, library).await, expected, "{library}");
     }
