@@ -255,6 +255,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [What the comparison measured](speed/what-the-comparison-measured.md). Its most reads were of users that do not exist.
 - [What the new features cost those who do not use them](speed/what-the-features-cost-mail.md). `mail` before and after each of them.
 - [What the first fixes of version 14 cost](speed/what-the-first-fixes-of-version-14-cost.md). Mail shows no cost, `verify` takes 1.8 times as long, and some queries take 65 ms more during an outage.
+- [What version 15's first fixes cost](speed/what-version-15s-first-fixes-cost.md)
 - [What virtual machines charge for](speed/what-virtual-machines-charge-for.md). Why the same load costs more on them.
 - [Where the CPU goes, and what did not help](speed/where-the-cpu-goes.md). A flat profile, and what did not help.
 - [Where the time goes](speed/where-the-time-goes.md). At full size, the peak was carried for five minutes only when each user kept to one gateway. It took eight times the least CPU, and a dark region still failed millions of operations.
