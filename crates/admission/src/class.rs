@@ -256,7 +256,7 @@ impl Class {
             },
             Class::LargeCall => at_once(bytes(max_request_bytes)),
             // A longer wait would make the router try another region as well.
-            Class::LargeCommit => Rules { max_wait: Some(Duration::from_millis(700)), ..large },
+            Class::LargeCommit => Rules { max_wait: Some(Duration::from_millis(2500)), ..large },
             // One project must be able to hold the 32 MiB that an aggregation may gather.
             Class::Reply => at_once(bytes(mib(128).max(64 * MIB))),
             // Many of these wait for the disk.

@@ -264,7 +264,9 @@ impl<W> Controller<W> {
         commits.window_is_for = if self.link_window.is_for_cores() { Limit::Turn } else { Limit::Links };
         // One large commit would keep hundreds of ordinary ones off the links.
         let must_give_way = load.links.is_bulk_late || load.commits_wait_for_links;
-        self.gates[Class::LargeCommit as usize].limits.window = must_give_way.then_some(0);
+        // While only the cores are full they go one at a time, or every burst of ordinary commits would fail them.
+        let is_for_cores = self.link_window.is_for_cores();
+        self.gates[Class::LargeCommit as usize].limits.window = must_give_way.then_some(is_for_cores.into());
     }
 
     /// How much room the links to a majority have.

@@ -53,3 +53,4 @@ pub use limit::Limit;
 pub use load::{Load, StandingDelay};
 pub use memory::Memory;
 pub use request::{Decision, Grant, Priority, Rejected, Request};
+pub use retries::Refusals;

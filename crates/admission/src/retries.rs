@@ -20,10 +20,12 @@ pub struct Refusals {
 }
 
 impl Refusals {
+    /// It remembers none yet.
     pub fn new(now: Instant) -> Refusals {
         Refusals { generations: Default::default(), began: now }
     }
 
+    /// Remembers the refusal of a call with this hash.
     pub fn note(&mut self, now: Instant, hash: u64) {
         self.age(now);
         *self.generations[0].entry(hash).or_default() += 1;
@@ -39,6 +41,7 @@ impl Refusals {
         counts.find(|count| **count > 0).map(|count| *count -= 1).is_some()
     }
 
+    /// Forgets old refusals.
     pub fn age(&mut self, now: Instant) {
         if now >= self.began + GENERATION || self.generations[0].len() >= MAX_CALLS {
             (self.generations[1], self.began) = (std::mem::take(&mut self.generations[0]), now);

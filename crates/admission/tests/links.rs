@@ -179,6 +179,19 @@ fn large_commits_wait_while_earlier_ones_are_late_or_ordinary_ones_wait() {
     }
 }
 
+/// Bug 11702.
+#[test]
+fn large_commits_go_one_at_a_time_while_ordinary_ones_wait_for_the_cores() {
+    let now = Instant::now();
+    let mut controller = Controller::new(&Settings::default(), now);
+    let delays = [Some(Duration::from_millis(50)); _];
+    let links = LinkLoad { delays, needed: 2, is_saturated: true, ..LinkLoad::default() };
+    controller.adjust(now, &Load { links, commits_wait_for_links: true, ..Load::default() });
+    let commit = Request::new(Class::LargeCommit, Tenant(1)).holding(500_000);
+    let answers = [(); 2].map(|()| controller.admit(now, commit, || ()));
+    assert!(matches!(answers, [Decision::Admitted(_), Decision::Queued]), "{answers:?}");
+}
+
 #[test]
 fn full_cores_are_kept_busy_behind_a_shorter_queue_and_are_not_called_full_links() {
     for share in [0.95, 0.5] {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use quorate_protocol::GroupId;
+use quorate_protocol::{GroupId, Tenant};
 use quorate_route::Error;
 use quorate_txn::{Fate, Report, Step, Terms, Ticket};
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,12 @@ pub struct Order {
     /// It commits a transaction that writes several groups. A hedge would double that work, and abort it if it failed.
     #[serde(skip)]
     pub takes_locks: bool,
+    /// The project whose credit it takes.
+    #[serde(skip)]
+    pub project: Tenant,
+    /// It belongs to a transaction that may write.
+    #[serde(skip)]
+    pub may_commit: bool,
     /// What it shows, if it is a snapshot read.
     #[serde(skip)]
     pub sight: Option<Sight>,
@@ -79,6 +85,8 @@ impl Order {
             is_provisional: false,
             also_reads: Vec::new(),
             takes_locks: false,
+            project: Tenant::default(),
+            may_commit: false,
             sight: None,
             needs: Needs::default(),
         }

@@ -115,10 +115,10 @@ impl Permit {
         self.cell.spend(request.class, |controller, now| controller.charge(now, request));
     }
 
-    /// Counts more bytes that the work has come to hold, if they fit.
-    pub fn grow(&mut self, bytes: usize) -> Result<(), Rejected> {
+    /// Counts more bytes that the work has come to hold, and returns whether they fit.
+    pub fn try_grow(&mut self, bytes: usize) -> bool {
         let grant = self.grant.as_mut().expect("a permit has its grant until it is dropped");
-        self.cell.controller.lock().grow(grant, bytes).map_err(count_refusal)
+        self.cell.controller.lock().grow(grant, bytes).is_ok()
     }
 
     /// For work that has `parts`. Returns how many of them it may do at once.

@@ -73,7 +73,8 @@ impl Worker {
             .by(life.deadline());
         let mut permit = admission.admit(small).await?;
         if bytes > large {
-            permit = admission.admit(Request::new(Class::LargeCommit, tenant).holding(bytes)).await?;
+            let large = Request::new(Class::LargeCommit, tenant).holding(bytes).by(life.deadline());
+            permit = admission.admit(large).await?;
         }
         let (driver, writes) = (self.driver(self.options().partition_of(group)), txn.writes.clone());
         if !driver.is_here() {

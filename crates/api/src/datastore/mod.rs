@@ -270,6 +270,31 @@ impl Datastore {
         tokio::time::timeout_at(deadline.into(), self.places_for_rollbacks.acquire()).await.ok()?.ok()
     }
 
+    /// Returns a call's prepared request, and the permit that counts its memory if it is large.
+    async fn decode(
+        &self,
+        call: &Incoming,
+        pass: Option<&Pass>,
+    ) -> Result<(Prepared, Option<Permit>), Status> {
+        let &Incoming { method, ref bytes, tenant, deadline, .. } = call;
+        if !Part::Request(method).outweighs(bytes, MAX_INLINE_WEIGHT) {
+            let prepared = prepare(method, bytes, call.caller.sender(pass.map(|pass| &*pass.grant)))?;
+            return count_if_large(&self.router, tenant, bytes.len(), prepared).await;
+        }
+        let (router, bytes) = (self.router.clone(), bytes.clone());
+        let (caller, grant) = (call.caller.clone(), pass.map(|pass| pass.grant.clone()));
+        Box::pin(in_own_task(async move {
+            let (worker, arrived) = (router.worker(), bytes.len());
+            let request = Request::new(Class::Background, tenant).holding(arrived).by(deadline);
+            let step = worker.run_in_background(request, move |_| {
+                prepare(method, &bytes, caller.sender(grant.as_deref()))
+            });
+            let prepared = step.await.map_err(|why| refusal(&router, why))??;
+            count_if_large(&router, tenant, arrived, prepared).await
+        }))
+        .await
+    }
+
     /// Decodes an admitted call, and has it answered on the right worker.
     async fn serve(
         self: &Rc<Self>,
@@ -278,28 +303,21 @@ impl Datastore {
         mut permit: Option<Permit>,
     ) -> Result<Message, Status> {
         let (&Incoming { method, ref bytes, tenant, deadline, .. }, worker) = (&call, self.router.worker());
-        let (prepared, large_call) = if Part::Request(method).outweighs(bytes, MAX_INLINE_WEIGHT) {
-            let (router, bytes) = (self.router.clone(), bytes.clone());
-            let (caller, grant) = (call.caller.clone(), pass.map(|pass| pass.grant.clone()));
-            Box::pin(in_own_task(async move {
-                let (worker, arrived) = (router.worker(), bytes.len());
-                let request = Request::new(Class::Background, tenant).holding(arrived).by(deadline);
-                let step = worker.run_in_background(request, move |_| {
-                    prepare(method, &bytes, caller.sender(grant.as_deref()))
-                });
-                let prepared = step.await.map_err(|why| refusal(&router, why))??;
-                count_if_large(&router, tenant, arrived, prepared).await
-            }))
-            .await?
-        } else {
-            let prepared = prepare(method, bytes, call.caller.sender(pass.map(|pass| &*pass.grant)))?;
-            count_if_large(&self.router, tenant, bytes.len(), prepared).await?
+        let mut room = room_to_prepare(bytes);
+        let (prepared, _large_call) = loop {
+            let (prepared, large_call) = self.decode(&call, pass).await?;
+            let counted = permit.as_mut().filter(|_| large_call.is_none() && prepared.size > SLIGHT_BYTES);
+            if counted.is_none_or(|permit| permit.try_grow(prepared.size.saturating_sub(room))) {
+                break (prepared, large_call);
+            }
+            // Calls that wait take all memory that comes free. So it waits again for all that it needs, and holds none meanwhile.
+            room = prepared.size;
+            drop((prepared, permit.take()));
+            let again = Request::new(Class::Call, tenant).holding(TASK_BYTES + bytes.len() + room).costing(1);
+            let again =
+                worker.admission().admit(again.with(Priority::Prepaid).by(call.caller.end_of_call(deadline)));
+            permit = Some(Box::pin(again).await.map_err(|why| refusal(&self.router, why))?);
         };
-        if let Some(permit) = permit.as_mut().filter(|_| large_call.is_none() && prepared.size > SLIGHT_BYTES)
-        {
-            let unforeseen = prepared.size.saturating_sub(room_to_prepare(bytes));
-            permit.grow(unforeseen).map_err(|why| refusal(&self.router, why))?;
-        }
         // The body may have taken minutes to arrive, and the call may have waited to be admitted since.
         let is_snapshot_read = prepared.is_snapshot_read;
         match pass {
@@ -417,7 +435,7 @@ fn refusal(router: &Router, rejected: Rejected) -> Status {
 }
 
 /// What a call is admitted with for its prepared request, which is usually a little larger than the encoded one. While calls wait
-/// for memory they take all that comes free, so a call that needs more after its admission is refused (bug 7070).
+/// for memory they take all that comes free, so a call that needs more after its admission must wait again, and is decoded twice.
 fn room_to_prepare(request: &[u8]) -> usize {
     let is_counted_by_worker = (SLIGHT_BYTES..LARGE_CALL_BYTES / 2).contains(&request.len());
     if is_counted_by_worker { request.len() + SLIGHT_BYTES / 2 } else { 0 }

@@ -13,7 +13,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quorate_call::relay::{self, Effect, Examined, Intent, Part};
-use quorate_call::{Message, Method, Naming, Order};
+use quorate_call::{Message, Method, Naming, Order, project_of};
 use quorate_entity::{pb, tenant_of};
 use quorate_port::{Caller, Copies, Delivery, Suspects};
 use quorate_route::WRITE_LIFE;
@@ -24,6 +24,7 @@ use tonic::Status;
 use crate::list::List;
 pub use nodes::{Answered, Limit, Nodes, TOO_SLOW};
 use send::Call;
+pub use send::MAX_HEDGED_BYTES;
 
 /// How many groups of one commit are in progress at once. Each is a call of its own at its node.
 pub(crate) const PARTS_AT_ONCE: usize = 256;
@@ -110,6 +111,7 @@ impl Calls {
             if is_global { (deadline, deadline - Instant::now()) } else { (end, WRITE_LIFE) };
         is_global.then(quorate_port::time_limit::lift_time_limit);
         let database = database.each_ref().map(String::as_str);
+        order.project = tenant_of(database[0].as_bytes());
         let call = Call {
             coordinator: &self.coordinator,
             highest: &self.highest,
@@ -190,7 +192,8 @@ impl Calls {
         read: &quorate_port::Call<'static, P>,
         group: quorate_protocol::GroupId,
     ) -> Result<Message, Status> {
-        let order = Order::plain(read.method, read.caller.library, read.request.clone());
+        let project = tenant_of(project_of(read.method, &read.request).unwrap_or_default().as_bytes());
+        let order = Order { project, ..Order::plain(read.method, read.caller.library, read.request.clone()) };
         let (deadline, end) = (read.deadline, read.caller.end_of_call(read.deadline));
         // Only transactions need the database's name.
         let (Calls { coordinator, highest, .. }, database) = (self, [""; 2]);

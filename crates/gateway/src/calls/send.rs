@@ -19,7 +19,7 @@ use tonic::{Code, Status};
 use super::{Answered, Limit, Nodes, TOO_SLOW};
 
 /// A larger request is slow by nature, and each hedge of a commit puts another copy of it on every link and every disk.
-const MAX_HEDGED_BYTES: usize = 64 << 10;
+pub const MAX_HEDGED_BYTES: usize = 64 << 10;
 /// A step's time can run out so long before the client's. A node allows for clocks that run apart, and a pause shortens a write's life.
 const DEADLINE_SLACK: Duration = Duration::from_millis(300);
 /// A client is told this long before its deadline that it has passed, so that it still hears what the call has done.
@@ -60,6 +60,7 @@ impl<N: Nodes> Call<'_, N> {
         };
         order.needs.above_version = order.method.writes().then(|| self.highest.get()).flatten();
         order.is_provisional &= !handle.read_only;
+        (order.project, order.may_commit) = (tenant_of(self.database[0].as_bytes()), !handle.read_only);
         let mut end = self.within(patience);
         let (mut exchange, mut fate, mut last) =
             (Exchange::new(handle, ask, uptime()), Fate::Nothing, Ok(Message::default()));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use quorate_call::wire::{Condition, Pong};
 use quorate_protocol::{Instant, ShortestTrip};
 
-use super::shares::{HARMLESS_WAIT, Standing};
+use super::shares::Standing;
 
 /// A ping may take this much longer than the path does, before new calls go elsewhere.
 const PATIENCE: Duration = Duration::from_millis(100);
@@ -28,10 +28,6 @@ const HICCUP: Duration = Duration::from_millis(300);
 const MAX_PROBATION: Duration = Duration::from_secs(4);
 /// Each second of health makes up for this part of a second of trouble.
 const FORGIVEN_PART: u32 = 5;
-/// A node that has been cut off for so long without a break has had an outage, and was not sick.
-const OUTAGE: Duration = Duration::from_secs(5);
-/// Its calls have all come back after this long.
-const RETURN: Duration = Duration::from_secs(10);
 
 /// How fit a node is for calls. The best comes first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -105,8 +101,6 @@ pub struct Health {
     peak_wait: Duration,
     trouble: Duration,
     probation_ends: Instant,
-    cut_off_for: Duration,
-    return_ends: Instant,
 }
 
 impl Health {
@@ -153,21 +147,11 @@ impl Health {
         }
     }
 
-    /// Whether it is back from an outage, and should take its calls from a stand-in where they wait so long. They would otherwise
-    /// be passed on to distant regions.
-    pub fn relieves(&self, now: Instant, wait_at_stand_in: Duration) -> bool {
-        now < self.return_ends && wait_at_stand_in > HARMLESS_WAIT.max(self.peak_wait)
-    }
-
     /// Grades the node. These signs have held for the last `elapsed`.
     pub fn judge(&mut self, now: Instant, elapsed: Duration, signs: Signs) -> Grade {
         self.judged = (now, signs.lacks_credit);
         self.peak_wait =
             self.peak_wait.mul_f64((-elapsed.div_duration_f64(PEAK_FADES_IN)).exp()).max(signs.wait);
-        self.cut_off_for = (self.cut_off_for + elapsed) * u32::from(signs.condition == Condition::CutOff);
-        if self.cut_off_for >= OUTAGE {
-            self.return_ends = now + RETURN;
-        }
         let overdue = signs.silence.saturating_sub(self.path().unwrap_or(LAST_PATIENCE));
         // Calls that went abroad would join the queue that makes its peers late, and multiply it.
         let is_only_queued =
@@ -260,21 +244,6 @@ mod tests {
             home.judge(Instant(1000), millis(1), Signs { is_way_abroad_full, ..Signs::default() })
         });
         assert_eq!(grades, [Grade::OnProbation, Grade::Healthy, Grade::Healthy]);
-    }
-
-    #[test]
-    fn a_home_relieves_a_slower_stand_in_only_just_after_an_outage() {
-        let relieves = |(cut_off_for, now, wait_here, wait_there)| {
-            let (mut home, condition, wait) = (Health::default(), Condition::CutOff, millis(wait_here));
-            home.judge(Instant(0), millis(cut_off_for), Signs { condition, wait, ..Signs::default() });
-            home.relieves(Instant(0) + millis(now), millis(wait_there))
-        };
-        assert!(relieves((5000, 1000, 1, 20)));
-        assert_eq!(
-            [(900, 1000, 1, 20), (5000, 11_000, 1, 20), (5000, 1000, 30, 20), (5000, 1000, 1, 10)]
-                .map(relieves),
-            [false; 4]
-        );
     }
 
     #[test]

@@ -5,14 +5,17 @@ use std::io;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use quorate_call::wire::{self, Head, Reply, Request};
 use quorate_protocol::Instant;
+use quorate_trace::Wait;
 use quorate_transport::frame::{Connection, Inbox, Outbox};
 use quorate_transport::uptime;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
+use super::credit::{Credits, Flow, Seniority};
 use super::window::Window;
 
 /// A link that has this much waiting to be sent takes no more calls.
@@ -31,6 +34,7 @@ pub struct Link {
     /// How many calls it has been given since its beat was last set.
     pub calls: Cell<u32>,
     pub window: RefCell<Window>,
+    pub credits: RefCell<Credits>,
     /// The token that the node judges its requests by.
     pub token: RefCell<Option<String>>,
     must_close: Notify,
@@ -44,7 +48,12 @@ struct Waiting {
     /// When the asker wants to be roused without a reply. It is `None` once it has been.
     rouse_at: Option<Instant>,
     is_patient: bool,
+    /// Whose credit it has, and since when.
+    credit: Option<(Flow, Instant)>,
 }
+
+/// A call's place among those that wait for a link. Dropping it gives that up.
+struct Queued<'a>(&'a Link, Flow, Seniority);
 
 /// Ends with the reply to a request, or with `None` if the link has broken. Dropping it earlier cancels the request.
 pub struct Asked {
@@ -70,7 +79,7 @@ impl Link {
             () = self.must_close.notified() => Ok(()),
         };
         self.is_closed.set(true);
-        self.window.borrow_mut().dismiss();
+        self.credits.borrow_mut().dismiss();
         self.waiting.borrow().values().for_each(|it| it.asker.wake_by_ref());
         ended.map_or_else(|error| error.to_string(), |()| "it does not answer".into())
     }
@@ -81,18 +90,39 @@ impl Link {
             inbox.expect_whole_frame();
             // Each answer ends a call, so reading all that have come cannot keep the thread for long.
             inbox.fill().await?;
-            self.heard.set(uptime());
+            let now = uptime();
+            self.heard.set(now);
             while let Some((number, reply)) = inbox.pop_decoded()? {
                 if number <= self.last_number.get() {
                     self.window.borrow_mut().note_reply(number);
                 }
                 if let Some(waiting) = self.waiting.borrow_mut().get_mut(&number) {
+                    if let Some((flow, sent)) = waiting.credit.take() {
+                        self.credits.borrow_mut().note_answer(
+                            flow,
+                            wait_for_admission(&reply),
+                            now.since(sent),
+                        );
+                    }
                     waiting.reply = Some(reply);
                     waiting.asker.wake_by_ref();
                 }
             }
-            self.window.borrow_mut().serve();
+            self.serve(now);
         }
+    }
+
+    /// Wakes as many calls as both the window and their credit allow.
+    pub fn serve(&self, now: Instant) {
+        let (window, credits) = (&mut *self.window.borrow_mut(), &mut *self.credits.borrow_mut());
+        window.holds_calls = credits.serve(now, window.room(), window.is_limited && window.holds_calls);
+    }
+
+    /// Waits behind the older calls of a flow. Returns whether the call has its turn, or else should choose a node again.
+    pub async fn wait(&self, flow: Flow, seniority: Seniority) -> bool {
+        let (turn, _queued) =
+            (self.credits.borrow_mut().join(flow, seniority), Queued(self, flow, seniority));
+        turn.await.is_ok()
     }
 
     /// Wakes the askers that want to look around by then. That spares each call a timer of its own.
@@ -125,6 +155,7 @@ impl Link {
                 asker: Waker::noop().clone(),
                 rouse_at: Some(NEVER),
                 is_patient: false,
+                credit: None,
             };
             self.waiting.borrow_mut().insert(number, waiting);
             let head = Head { number, project: project.into() };
@@ -146,7 +177,28 @@ impl Link {
     }
 }
 
+/// A warm read has no account of its time, and has not waited. Nodes of version 13 give none at all, and so refuse calls themselves.
+fn wait_for_admission(reply: &Reply) -> Duration {
+    let spent = if let Reply::Answer(answer) = reply { answer.spent } else { None };
+    Duration::from_micros(spent.map_or(0, |it| it[Wait::Queue]))
+}
+
+impl Drop for Queued<'_> {
+    fn drop(&mut self) {
+        self.0.credits.borrow_mut().leave(self.1, self.2);
+    }
+}
+
 impl Asked {
+    /// For a call that has been sent `now`, and has some of this flow's credit until it ends.
+    pub fn on_credit(self, flow: Option<Flow>, now: Instant) -> Asked {
+        if let Some((flow, waiting)) = flow.zip(self.link.waiting.borrow_mut().get_mut(&self.number)) {
+            waiting.credit = Some((flow, now));
+            self.link.credits.borrow_mut().note_call(flow);
+        }
+        self
+    }
+
     /// For a request that waits for news. It is no reason to ping the node more often than an idle one.
     pub fn patiently(self) -> Asked {
         self.link.waiting.borrow_mut().entry(self.number).and_modify(|it| it.is_patient = true);
@@ -180,7 +232,9 @@ impl Future for Asked {
 
 impl Drop for Asked {
     fn drop(&mut self) {
-        if self.link.waiting.borrow_mut().remove(&self.number).is_some_and(|it| it.reply.is_none()) {
+        if let Some(Waiting { reply: None, credit, .. }) = self.link.waiting.borrow_mut().remove(&self.number)
+        {
+            credit.inspect(|&(flow, _)| self.link.credits.borrow_mut().note_cancelled(flow));
             self.link.outbox.send(&(Head::of(self.number), Request::Cancel));
         }
     }

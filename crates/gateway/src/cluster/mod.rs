@@ -3,10 +3,11 @@
 //! `seeds` finds the nodes, whose `identity` must be that of one cluster.
 //! `upkeep` keeps a `link` to some of each one's workers, and pings them. That gives each `peer` a
 //! grade of `health`, and its `shares` of the groups. `search` takes a call to the best of its group's replicas,
-//! and to others if that one fails. It sends only what each link's `window` allows, and under load on `beats`.
+//! and to others if that one fails. It sends only what each link's `window` and its node's `credit` allow, and under load on `beats`.
 //! Most calls for a shard that is under `repair` in every region wait until it is whole.
 
 mod beats;
+mod credit;
 mod dial;
 mod health;
 mod hedging;
@@ -31,6 +32,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use quorate_admission::Refusals;
 use quorate_call::wire::Chart;
 use quorate_protocol::{GroupId, Instant, NodeId, Partition, RegionId};
 use quorate_route::Error;
@@ -60,6 +62,10 @@ pub struct Cluster {
     shown: Arc<shown::Shown>,
     /// Whether half of the seeds have named that cluster. Only the first thread asks.
     is_confirmed: Cell<bool>,
+    /// The commits that it has lately had to refuse.
+    refusals: RefCell<Refusals>,
+    /// How many calls have had to wait.
+    waits: Cell<u64>,
     known: Known,
 }
 
@@ -77,8 +83,8 @@ struct Known {
     shares: RefCell<FxHashMap<Holders, Shares>>,
     /// Whether a queue stands before all nodes of other regions.
     is_way_abroad_full: Cell<bool>,
-    /// Whether the home is back from an outage, and calls wait longer at its nearest stand-in.
-    is_relief_due: Cell<bool>,
+    /// Whether most of the nodes that it knows there have room for more calls.
+    is_room_abroad: Cell<bool>,
     /// Whether calls wait for any link.
     lacks_credit: Cell<bool>,
     /// For each region, the shortest round trip of any of its nodes.
@@ -119,6 +125,8 @@ impl Cluster {
             served: Served::new(list, &options.nodes).into(),
             shown: Arc::default(),
             is_confirmed: false.into(),
+            refusals: Refusals::new(std::time::Instant::now()).into(),
+            waits: Cell::default(),
             known: Known::default(),
         })
     }
@@ -143,6 +151,8 @@ impl Cluster {
                 served,
                 shown,
                 is_confirmed: true.into(),
+                refusals: Refusals::new(std::time::Instant::now()).into(),
+                waits: Cell::default(),
                 known: Known::default(),
             })
         }
@@ -208,7 +218,11 @@ impl Cluster {
             Some((group, shares)) if is_abroad => {
                 (self.is_behind(id, group), shares.draw(id.region, place(), group).to_bits())
             }
-            Some((group, shares)) => (!shares.is_for_home(id.region, group, || self.is_behind(id, group)), 0),
+            Some((group, shares)) => {
+                // A stale group takes the way abroad only once, and its calls would take it each time.
+                let is_behind = !self.known.is_way_abroad_full.get() && self.is_behind(id, group);
+                (is_behind || !shares.is_for_home(id.region, group), 0)
+            }
             // A call that any node can answer keeps to one, which then has a stock of ids, and the states of long reads.
             None => (!has_room, (place() << u16::BITS | (usize::from(id.number) ^ self.lot)) as u64),
         };

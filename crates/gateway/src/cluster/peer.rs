@@ -66,6 +66,8 @@ pub struct State {
     pub spares_until: Instant,
     /// Until then, its links count as full. A backlog of commits alone does not, since its cores may have room for more reads.
     pub full_until: Instant,
+    /// Until then, it counts as keeping calls waiting, for whatever reason.
+    pub holds_back_until: Instant,
     /// When one of its links was last given a new token.
     pub token_renewed: Instant,
     /// Whether it has ever been connected and healthy.
@@ -205,6 +207,9 @@ impl State {
         (self.trouble, self.failed_dials) = (None, 0);
         let lane = if let Lane::Worker(partition) = lane { Lane::Worker(partition % workers) } else { lane };
         link.used.set(now);
+        if let Some(other) = self.any_link() {
+            link.window.borrow_mut().share_path_of(&other.window.borrow());
+        }
         self.lines.push(Line {
             lane,
             link: link.clone(),

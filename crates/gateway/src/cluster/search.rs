@@ -14,16 +14,20 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_admission::{Class, Rejected};
 use quorate_call::wire::{self, Foreign, Needs, Reply, Request};
 use quorate_call::{Answer, Order, failed_harmlessly, project_of};
 use quorate_protocol::{GroupId, Instant, NodeId, Shard, Tenant};
 use quorate_route::{Error, Holders, WRITE_LIFE};
 use quorate_transport::uptime;
+use quorate_turn::admission::count_refusal;
 use smallvec::SmallVec;
 use tokio::time::timeout;
 use tonic::{Code, Status};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Cluster;
+use super::credit::{Flow, Kind, Seniority};
 use super::dial::bad_token;
 use super::health::Grade;
 use super::link::{Asked, Link};
@@ -61,11 +65,17 @@ struct Copies<'a> {
     obstacle: Option<Obstacle>,
     /// It has one if its shard was under repair.
     place: Option<Place>,
+    /// Whose credit its copies need, if any.
+    flow: Option<Flow>,
+    /// It has one once it has waited for a link.
+    seniority: Option<Seniority>,
+    /// Whether a link has just woken it, so that it may pass the calls that still wait.
+    has_its_turn: bool,
 }
 
 enum Obstacle {
-    /// This link has no credit.
-    Link(Rc<Link>),
+    /// This link to this node has no room, or no credit for this flow.
+    Link(Rc<Peer>, Rc<Link>, Flow),
     /// The group's shard is under repair, and this node has no place for another such call.
     Repair(Rc<Peer>, Shard, GroupId),
 }
@@ -76,7 +86,15 @@ impl<'a> Copies<'a> {
             Limit::Read(deadline) => uptime() + deadline.saturating_duration_since(std::time::Instant::now()),
             Limit::Write(life) => life.expires(),
         };
+        let is_retry = || cluster.refusals.borrow_mut().take(|| hash_of(order));
+        // A read is cheap, and its bytes do not tell its retry from another client's new read.
+        let flow = Flow::of(order).map(|it| {
+            if it.kind != Kind::Read && is_retry() { Flow { kind: Kind::Retry, ..it } } else { it }
+        });
         Copies {
+            flow,
+            seniority: None,
+            has_its_turn: false,
             cluster,
             group,
             order,
@@ -103,22 +121,80 @@ impl<'a> Copies<'a> {
                 return false;
             }
         }
-        // A transaction that has a home would be aborted, and its work so far wasted.
-        if !is_large && self.order.step.ticket().is_none() && !link.window.borrow().is_open() {
-            self.cluster.ping_unless_within(peer, &link, Duration::ZERO, now);
-            self.obstacle = Some(Obstacle::Link(link));
-            return false;
+        if let Some(flow) = self.flow {
+            let has_credit = link.credits.borrow().allow(flow, std::mem::take(&mut self.has_its_turn));
+            let is_open = link.window.borrow().is_open();
+            if !is_open {
+                link.window.borrow_mut().holds_calls |= has_credit;
+                self.cluster.ping_unless_within(peer, &link, Duration::ZERO, now);
+            }
+            if !(is_open && has_credit) {
+                self.obstacle = Some(Obstacle::Link(peer.clone(), link, flow));
+                return false;
+            }
         }
         self.place = self.place.take().or(place);
         let project = is_large.then(|| project_of(self.order.method, &self.order.request)).flatten();
-        self.running.push((
-            peer.clone(),
-            link.ask(project.unwrap_or_default(), &self.cluster.wrap(self.order, peer, now, self.expires)),
-            peer.state.borrow().process,
-            now,
-        ));
+        let asked =
+            link.ask(project.unwrap_or_default(), &self.cluster.wrap(self.order, peer, now, self.expires));
+        self.running.push((peer.clone(), asked.on_credit(self.flow, now), peer.state.borrow().process, now));
         peer.sent.inc();
         true
+    }
+
+    /// Sends a call that has long waited for a `full` node to the best other that has room, and returns that one.
+    fn move_on(&mut self, full: &Peer, asked: &[NodeId], now: Instant) -> Option<NodeId> {
+        self.flow.filter(|it| it.kind != Kind::Retry)?;
+        let (cluster, known) = (self.cluster, &self.cluster.known);
+        let mut passed = SmallVec::<[NodeId; 8]>::from_iter(asked.iter().copied().chain([full.id]));
+        let has_room = |it: &Rc<Peer>| it.grade.get() < Grade::Unwell && it.state.borrow().health.has_room();
+        let home = self.group.zip(known.home.get()).and_then(|(group, home)| cluster.holder(group, home));
+        let home = home.filter(|it| !passed.contains(it)).and_then(|it| cluster.peer(it)).filter(has_room);
+        // Unless the node says that it is full, the queue may be one that the ways to all regions share. A call costs more
+        // abroad, so unless most nodes there have room, it is paid for as a hedge is.
+        let may_go_abroad = now < full.state.borrow().holds_back_until
+            && (known.is_room_abroad.get() || known.hedging.spend());
+        let best_first =
+            std::iter::from_fn(|| cluster.choose(self.group, &passed).inspect(|it| passed.push(it.id)));
+        let others = if may_go_abroad { known.nearest_first.borrow().len() - 1 } else { 0 };
+        let next = best_first.take(others).find(has_room).or(home)?;
+        self.send(&next, now).then_some(next.id)
+    }
+
+    /// Waits `until` then for the obstacle to go, and returns whether it has. The call `began` at that time.
+    async fn wait_for(&mut self, obstacle: &Obstacle, began: Instant, until: Duration) -> bool {
+        match obstacle {
+            Obstacle::Link(_, link, flow) => {
+                let waits = &self.cluster.waits;
+                let seniority =
+                    *self.seniority.get_or_insert_with(|| (began, waits.replace(waits.get() + 1)));
+                let turn = timeout(until, link.wait(*flow, seniority)).await;
+                self.has_its_turn = turn == Ok(true);
+                turn.is_ok()
+            }
+            Obstacle::Repair(peer, shard, group) => {
+                timeout(until, peer.places.wait(*shard, *group)).await.is_ok()
+            }
+        }
+    }
+
+    /// The error of a call that has waited for as long as it may.
+    fn give_up(&self, obstacle: Obstacle, now: Instant) -> Error {
+        if self.flow.is_some_and(|it| it.kind != Kind::Read) {
+            self.cluster.refusals.borrow_mut().note(std::time::Instant::now(), hash_of(self.order));
+        }
+        let (sent, mut why) = (self.has_strays(), UNDER_REPAIR);
+        let readiness = self.cluster.readiness();
+        if let Obstacle::Link(peer, link, flow) = obstacle {
+            link.credits.borrow_mut().note_refusal(now, flow);
+            if readiness.is_ok() && !link.credits.borrow().allow(flow, true) {
+                let class = if flow.kind == Kind::Read { Class::Call } else { Class::Commit };
+                let rejected = count_refusal(Rejected::new(class, quorate_admission::Limit::Queue));
+                return Error::Overloaded { node: peer.name.clone(), rejected, sent };
+            }
+            why = LINK_IS_FULL;
+        }
+        Error::Unavailable { why: readiness.err().unwrap_or_else(|| why.into()), sent }
     }
 
     /// Waits until a copy ends, the cluster changes, or it is time to `look` again. Returns the copy's node and its
@@ -176,6 +252,10 @@ impl<'a> Copies<'a> {
     }
 }
 
+fn hash_of(order: &Order) -> u64 {
+    xxh3_64_with_seed(&order.request, order.project.0)
+}
+
 pub(super) fn refusal(code: i32, why: String) -> Status {
     match Code::from(code) {
         Code::Unauthenticated => bad_token(true),
@@ -198,7 +278,8 @@ impl Nodes for Rc<Cluster> {
             (may_hedge && order.size() <= wire::LARGE).then(|| began + hedging.wait_for(order, is_write));
         // The nodes that have a copy or have refused one, and the last refusal.
         let (mut asked, mut refused) = (SmallVec::<[NodeId; 4]>::new(), None);
-        let (mut now, mut cause) = (began, None);
+        // A call that waits looks for room elsewhere when it would be hedged, and again whenever it has waited twice as long.
+        let (mut now, mut cause, mut patience) = (began, None, None);
         while now < copies.expires {
             let best_running = copies.running.iter().map(|(peer, ..)| peer.grade.get()).min();
             let is_hedge_due = hedge_at.take_if(|at| now >= *at).is_some();
@@ -230,17 +311,20 @@ impl Nodes for Rc<Cluster> {
                     {
                         let time = WRITE_LIFE.min(copies.expires.since(began));
                         let last = began + (time - time / PARTS_OF_ITS_TIME);
-                        let (turn, why) = match obstacle {
-                            Obstacle::Link(link) => (link.window.borrow_mut().wait(), LINK_IS_FULL),
-                            Obstacle::Repair(peer, shard, group) => {
-                                (peer.places.wait(shard, group), UNDER_REPAIR)
-                            }
-                        };
-                        if now >= last || Box::pin(timeout(last.since(now), turn)).await.is_err() {
-                            let why = self.readiness().err().unwrap_or_else(|| why.into());
-                            return Err(Error::Unavailable { why, sent: copies.has_strays() });
-                        }
+                        let stays = patience.get_or_insert_with(|| hedging.wait_for(order, is_write));
+                        let until = last.min(began + *stays);
+                        let is_over = now >= last
+                            || !Box::pin(copies.wait_for(&obstacle, began, until.since(now))).await;
                         now = uptime();
+                        if is_over && (until == last || now >= last) {
+                            return Err(copies.give_up(obstacle, now));
+                        }
+                        if is_over && let Obstacle::Link(full, ..) = obstacle {
+                            asked.extend(copies.move_on(&full, &asked, now));
+                        }
+                        if is_over {
+                            *stays = 2 * now.since(began);
+                        }
                         continue;
                     }
                     None => look = look.min(PAUSE),

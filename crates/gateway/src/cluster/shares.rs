@@ -2,7 +2,6 @@
 //!
 //! The home has a *share* of them, which is whole unless it has been absent or is by far the slowest, or for long one of the two slowest. The other nodes divide the
 //! rest by their *weights*. At first the nearest has all the weight, and a node at which calls wait passes some to all the others.
-//! A home that is back from an absence gets a shard's calls once it has caught up there, and sooner only as far as the others lack room.
 //! See journal/network/waits-and-not-busy-time.md.
 
 use std::time::Duration;
@@ -26,8 +25,6 @@ const FASTEST_CUT: f64 = 3.0;
 const FAR_TOO_LONG: Duration = Duration::from_millis(50);
 /// A stand-in that is overloaded has passed nine tenths of its weight on by then. One that is still slow is so by itself.
 const STAND_IN_IS_RELIEVED_IN: Duration = Duration::from_millis(1500);
-/// A home that is behind gets all its calls within this time, if no other node has room for them.
-const RELIEVES_IN: Duration = Duration::from_secs(4);
 /// A region without weight counts with this to the power of its place, so that distance decides among such regions.
 const LEAST_WEIGHT: f64 = 1e-4;
 
@@ -53,8 +50,6 @@ impl Standing {
 
 pub struct Shares {
     of_home: f64,
-    /// The most that it has of the shards in which it is behind.
-    while_behind: f64,
     /// For how long that has been cut, since it last stayed whole.
     trouble: Duration,
     /// For how long, without a break, calls have waited far longer at the home than at all others but one.
@@ -66,7 +61,6 @@ impl Default for Shares {
     fn default() -> Shares {
         Shares {
             of_home: 1.0,
-            while_behind: 1.0,
             trouble: Duration::ZERO,
             nearly_slowest_for: Duration::ZERO,
             weights: [0.0; MAX_REGIONS],
@@ -96,9 +90,8 @@ impl Shares {
         self.of_home >= 1.0
     }
 
-    pub fn is_for_home(&self, home: RegionId, group: GroupId, is_behind: impl FnOnce() -> bool) -> bool {
-        let lot = lot(home, group);
-        lot < self.of_home && (lot < self.while_behind || !is_behind())
+    pub fn is_for_home(&self, home: RegionId, group: GroupId) -> bool {
+        lot(home, group) < self.of_home
     }
 
     /// Of the other regions, the one with the lowest number stands in for a group. `place` is its place by distance.
@@ -107,12 +100,10 @@ impl Shares {
         -lot(region, group).ln() / self.weights[region.index()].max(LEAST_WEIGHT.powi(place as i32))
     }
 
-    /// Gives the home its groups at once, unless calls wait there too. If the way abroad is full, it also gets those in which it
-    /// is behind, since a stale group takes that way only once.
-    pub fn hurry_home(&mut self, home: Standing, is_way_abroad_full: bool) {
+    /// Gives the home its groups at once, unless calls wait there too.
+    pub fn hurry_home(&mut self, home: Standing) {
         if home.waits().is_some_and(|(wait, _)| wait <= HOME_ADVANTAGE * HARMLESS_WAIT) {
             self.of_home = 1.0;
-            self.while_behind = self.while_behind.max(is_way_abroad_full.into());
         }
     }
 
@@ -124,19 +115,7 @@ impl Shares {
             self.trouble = self.trouble.saturating_sub(MOST_TROUBLE.mul_f64(forgotten));
         }
         self.adjust_home(elapsed, home, others);
-        self.adjust_while_behind(elapsed, home, others);
         self.adjust_weights(elapsed, others);
-    }
-
-    fn adjust_while_behind(&mut self, elapsed: Duration, home: Standing, others: &[(RegionId, Standing)]) {
-        let least = others.iter().filter_map(|(_, standing)| Some(standing.waits()?.0)).min();
-        match home {
-            Standing::Absent if least.is_some() => self.while_behind *= 1.0 - cut(FAR_TOO_LONG, elapsed),
-            Standing::Serving { wait, .. } if least > Some(FAR_TOO_LONG.max(wait)) => {
-                self.while_behind = (self.while_behind + elapsed.div_duration_f64(RELIEVES_IN)).min(1.0)
-            }
-            _ => {}
-        }
     }
 
     fn adjust_home(&mut self, elapsed: Duration, home: Standing, others: &[(RegionId, Standing)]) {
@@ -208,15 +187,11 @@ mod tests {
 
     /// The percentage of the groups that each region gets. Its number is its place.
     fn parts(shares: &Shares) -> [u32; 5] {
-        parts_if(shares, false)
-    }
-
-    fn parts_if(shares: &Shares, is_behind: bool) -> [u32; 5] {
         let (mut counts, mut random) = ([5; 5], StdRng::seed_from_u64(1));
         for group in (0..1000).map(|_| GroupId(random.random())) {
             let abroad =
                 (1..5).min_by_key(|&it| shares.draw(RegionId::new(it), it, group).to_bits()).unwrap();
-            counts[if shares.is_for_home(RegionId::new(0), group, || is_behind) { 0 } else { abroad }] += 1;
+            counts[if shares.is_for_home(RegionId::new(0), group) { 0 } else { abroad }] += 1;
         }
         counts.map(|count| count / 10)
     }
@@ -254,27 +229,6 @@ mod tests {
         run(&mut shares, 1800, |_, _| serving(1.0));
         let without_home = |region, _| if region == 0 { Standing::Absent } else { serving(1.0) };
         assert_eq!(run(&mut shares, 150, without_home), [0, 100, 0, 0, 0]);
-    }
-
-    /// Bug 3069.
-    #[test]
-    fn a_home_that_is_behind_gets_calls_only_as_far_as_no_other_node_has_room() {
-        let beside = |home, waits: [f64; 2]| {
-            move |at: usize, _| [home, serving(waits[0]), serving(waits[1])][at.min(2)]
-        };
-        let mut shares = Shares::default();
-        run(&mut shares, 150, beside(Standing::Absent, [0.0; 2]));
-        // Its catching up keeps a queue before all of them, and the nearest has a short one of its own.
-        assert_eq!(run(&mut shares, 300, beside(serving(1.0), [35.0, 25.0]))[0], 100);
-        assert_eq!(parts_if(&shares, true), [0, 100, 0, 0, 0]);
-        run(&mut shares, 50, beside(serving(1.0), [80.0; 2]));
-        run(&mut shares, 300, beside(serving(1.0), [10.0; 2]));
-        assert!((20..30).contains(&parts_if(&shares, true)[0]));
-        let hurried = [false, true].map(|is_way_abroad_full| {
-            shares.hurry_home(serving(1.0), is_way_abroad_full);
-            parts_if(&shares, true)[0] == 100
-        });
-        assert_eq!(hurried, [false, true]);
     }
 
     /// Bug 2553.

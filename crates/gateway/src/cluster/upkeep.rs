@@ -58,6 +58,7 @@ impl Cluster {
                     reviewed = now;
                     self.choose_whom_to_watch(now);
                     self.renew_token();
+                    self.refusals.borrow_mut().age(std::time::Instant::now());
                 }
                 self.tick(now, elapsed);
             }
@@ -95,7 +96,7 @@ impl Cluster {
     fn tick(self: &Rc<Self>, now: Instant, elapsed: Duration) {
         let peers = Vec::from_iter(self.known.peers.borrow().values().cloned());
         self.measure_regions(&peers);
-        let holds_calls = |line: &Line| line.link.window.borrow().holds_calls();
+        let holds_calls = |line: &Line| line.link.window.borrow().holds_calls;
         self.known
             .lacks_credit
             .set(peers.iter().any(|peer| peer.state.borrow().lines.iter().any(holds_calls)));
@@ -131,27 +132,26 @@ impl Cluster {
             nodes.splice(.., self.known.nearest_first.borrow().iter().map(of));
             if let [(_, home), others @ ..] = &nodes[..] {
                 shares.adjust(elapsed, *home, others);
-                if self.are_calls_wanted_home() {
-                    shares.hurry_home(*home, self.known.is_way_abroad_full.get());
+                if self.known.is_way_abroad_full.get() {
+                    shares.hurry_home(*home);
                 }
             }
         }
-    }
-
-    fn are_calls_wanted_home(&self) -> bool {
-        self.known.is_way_abroad_full.get() || self.known.is_relief_due.get()
     }
 
     fn measure_regions(&self, peers: &[Rc<Peer>]) {
         let regions = self.chart().map_or(0, |chart| chart.regions.len());
         let (mut distances, mut paths) = (vec![Duration::MAX; regions], vec![None; regions]);
         let (mut are_all_full, mut is_any_narrow) = (None, false);
+        let (mut with_room, mut without_room) = (0, 0);
         for peer in peers {
             let (health, region) = (&peer.state.borrow().health, peer.id.region);
             let Some(((shortest, is_full), path)) = health.way().zip(health.path()) else { continue };
             distances[region.index()] = shortest.min(distances[region.index()]);
             paths[region.index()] = paths[region.index()].into_iter().chain([(path, region)]).min();
             let is_abroad = self.known.home.get() != Some(region);
+            let has_room = peer.grade.get() < Grade::Unwell && health.has_room();
+            *(if has_room { &mut with_room } else { &mut without_room }) += u32::from(is_abroad);
             if is_abroad && !peer.grade.get().is_failing() {
                 *are_all_full.get_or_insert(true) &= is_full;
             }
@@ -159,12 +159,7 @@ impl Cluster {
             let is_narrow = |Line { link, .. }: &Line| link.window.borrow().is_narrow(link.heard.get());
             is_any_narrow |= is_abroad && peer.state.borrow().lines.iter().any(is_narrow);
         }
-        let of = |place| {
-            let region = self.known.nearest_first.borrow().get::<usize>(place).copied();
-            peers.iter().filter(move |it| Some(it.id.region) == region).map(|it| it.state.borrow())
-        };
-        let wait_at_nearest = of(1).map(|it| it.wait()).max().unwrap_or_default();
-        self.known.is_relief_due.set(of(0).any(|it| it.health.relieves(uptime(), wait_at_nearest)));
+        self.known.is_room_abroad.set(with_room > without_room);
         self.known.is_way_abroad_full.set(are_all_full == Some(true) || is_any_narrow);
         let to_home = self.known.home.get().and_then(|home| paths[home.index()]);
         let mut paths = Vec::from_iter(paths.into_iter().flatten());
@@ -205,7 +200,7 @@ impl Cluster {
         let state = &mut *peer.state.borrow_mut();
         let signs = Signs {
             are_links_full: is_home && now < state.spares_until,
-            is_way_abroad_full: is_home && self.are_calls_wanted_home(),
+            is_way_abroad_full: is_home && self.known.is_way_abroad_full.get(),
             lacks_credit: self.known.lacks_credit.get(),
             ..state.signs(now, self.known.attentive_since.get())
         };
@@ -228,7 +223,7 @@ impl Cluster {
                 tracing::info!(node = peer.name, ?grade, "a node's health has changed");
             }
             if grade > before {
-                state.lines.iter().for_each(|line| line.link.window.borrow_mut().dismiss());
+                state.lines.iter().for_each(|line| line.link.credits.borrow_mut().dismiss());
             }
             self.known.changed.notify_waiters();
         }
@@ -286,9 +281,9 @@ impl Cluster {
             peer.state.borrow_mut().hear(&link, &pong, uptime());
             peer.state.borrow_mut().note_behind(&link, behind.unwrap_or_default());
             cluster.learn(&peer, &link, &pong, now);
-            link.window.borrow_mut().serve();
+            link.serve(uptime());
             // Commits are answered late, so only pongs may give credit for them. The next ping goes behind those that have just got some.
-            if link.window.borrow().holds_calls() {
+            if link.window.borrow().holds_calls {
                 yield_now().await;
                 cluster.ping_unless_within(&peer, &link, Duration::ZERO, uptime());
             }
@@ -300,6 +295,10 @@ impl Cluster {
         let (known, now) = (&self.known, uptime());
         let is_sparing = pong.are_links_full || pong.has_backlog;
         peer.state.borrow_mut().health.note_load(pong.is_overloaded || is_sparing);
+        if pong.is_overloaded || is_sparing {
+            peer.state.borrow_mut().holds_back_until = now + SPARES_FOR;
+        }
+        link.credits.borrow_mut().is_node_full = now < peer.state.borrow().holds_back_until;
         // A gateway that was held up meanwhile has not measured the node.
         let unticked = now.since(known.ticked.get());
         if asked >= known.attentive_since.get() && unticked < HELD_UP {
@@ -474,6 +473,9 @@ fn tend_windows(peers: &[Rc<Peer>], now: Instant, elapsed: Duration) {
             window.note_silence(elapsed);
         }
         window.note_hold_up(now - elapsed + TICK, now);
-        window.serve();
+    });
+    for_each_link(&mut |_, link| {
+        link.serve(now);
+        link.credits.borrow_mut().forget_the_idle();
     });
 }

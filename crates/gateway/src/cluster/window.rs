@@ -16,7 +16,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use quorate_protocol::Instant;
-use tokio::sync::oneshot;
 
 /// The target is two round trips of the path and so much more, up to a third of a call's life.
 const QUEUE: Duration = Duration::from_millis(75);
@@ -52,9 +51,9 @@ pub struct Window {
     rate: f64,
     late_pings: i32,
     /// Whether a ping has been late, and calls have been waiting ever since.
-    is_limited: bool,
-    /// The newest goes first, so that what is served in an overload is served quickly.
-    waiting: VecDeque<oneshot::Sender<()>>,
+    pub is_limited: bool,
+    /// Whether any call waits for nothing but this window.
+    pub holds_calls: bool,
 }
 
 /// A ping that has not been answered.
@@ -70,7 +69,7 @@ struct Ping {
 
 impl Default for Window {
     fn default() -> Window {
-        let (unread, used, ping, read, unhindered, held, rate, late_pings, is_limited, waiting) =
+        let (unread, used, ping, read, unhindered, held, rate, late_pings, is_limited, holds_calls) =
             Default::default();
         let (size, path, target) = (BURST_BYTES, LONGEST_TARGET, LONGEST_TARGET);
         Window {
@@ -86,19 +85,19 @@ impl Default for Window {
             rate,
             late_pings,
             is_limited,
-            waiting,
+            holds_calls,
         }
     }
 }
 
 impl Window {
-    pub fn is_open(&self) -> bool {
-        self.used < self.size
+    /// For a further link to the same node. Its first ping would otherwise take any queue for its path.
+    pub fn share_path_of(&mut self, other: &Window) {
+        (self.path, self.target) = (other.path, other.target);
     }
 
-    /// Whether any call waits for credit.
-    pub fn holds_calls(&self) -> bool {
-        !self.waiting.is_empty()
+    pub fn is_open(&self) -> bool {
+        self.used < self.size
     }
 
     /// The round trip without a queue, if the link is limited, and has enough unread to be making one.
@@ -109,7 +108,7 @@ impl Window {
     /// Whether the link is given more than it carries. Either calls wait for it, or its last bytes, which were `heard` then,
     /// have come far ahead of a pong.
     pub fn is_narrow(&self, heard: Instant) -> bool {
-        (self.is_limited && self.holds_calls())
+        (self.is_limited && self.holds_calls)
             || self.ping.as_ref().is_some_and(|ping| heard.since(ping.sent) > 3 * self.target + ping.held)
     }
 
@@ -170,7 +169,7 @@ impl Window {
             false => shown.max(per_second(read, now.since(since))).max(self.rate * KEPT),
         };
         self.late_pings = if is_late { self.late_pings + 1 } else { 0 };
-        self.is_limited = is_late || (self.is_limited && self.holds_calls() && !has_lengthened);
+        self.is_limited = is_late || (self.is_limited && self.holds_calls && !has_lengthened);
         let carried = self.rate * (self.target + 2 * self.held).as_secs_f64();
         self.size = match self.is_limited {
             true => LEAST_BYTES.max(carried * KEPT.powi(self.late_pings)),
@@ -179,27 +178,9 @@ impl Window {
         };
     }
 
-    /// Ends when there is credit for a call, or else that should choose a node again.
-    pub fn wait(&mut self) -> oneshot::Receiver<()> {
-        let (waiter, turn) = oneshot::channel();
-        self.waiting.push_back(waiter);
-        turn
-    }
-
-    /// Wakes as many calls as there is credit for.
-    pub fn serve(&mut self) {
-        while self.waiting.pop_front_if(|it| it.is_closed()).is_some() {}
+    /// For how many more calls of the usual size it has room.
+    pub fn room(&self) -> usize {
         let usual = CALL_BYTES.max(self.used / self.unread.len().max(1) as f64);
-        let mut room = self.size - self.used;
-        while room > 0.0
-            && let Some(waiter) = self.waiting.pop_back()
-        {
-            room -= usual * f64::from(waiter.send(()).is_ok());
-        }
-    }
-
-    /// Has all waiting calls choose a node again.
-    pub fn dismiss(&mut self) {
-        self.waiting = VecDeque::new();
+        ((self.size - self.used) / usual).ceil() as usize
     }
 }

@@ -25,8 +25,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const PAUSES: Range<u64> = 50..250;
 
 /// Only the first of these projects is watched.
-const WATCHED: Tenant = Tenant(1);
-const FLOODING: Tenant = Tenant(2);
+pub const WATCHED: Tenant = Tenant(1);
+pub const FLOODING: Tenant = Tenant(2);
 
 /// All calls of a run, by their numbers.
 #[derive(Default)]
@@ -135,6 +135,10 @@ impl Drop for Clients {
 
 impl Rig {
     pub fn offer(self: &Rc<Self>, gateway: usize, rate: f64) -> Clients {
+        self.offer_for(WATCHED, gateway, rate)
+    }
+
+    pub fn offer_for(self: &Rc<Self>, project: Tenant, gateway: usize, rate: f64) -> Clients {
         let rig = self.clone();
         Clients(spawn_local(async move {
             let mut next = Instant::now();
@@ -143,18 +147,18 @@ impl Rig {
                 if next > Instant::now() {
                     tokio::time::sleep_until(next.into()).await;
                 }
-                rig.begin(gateway);
+                rig.begin(project, gateway);
             }
         }))
     }
 
     /// Begins one operation, which is tried until it is done or its client gives up.
-    pub fn begin(self: &Rc<Self>, gateway: usize) {
+    pub fn begin(self: &Rc<Self>, project: Tenant, gateway: usize) {
         let (rig, group) = (self.clone(), GroupId(rand::rng().random()));
         let (is_commit, began) = (rand::random_ratio(1, CALLS_FOR_A_COMMIT), Instant::now());
         spawn_local(async move {
             while began.elapsed() < PATIENCE
-                && !matches!(rig.call(gateway, WATCHED, group, is_commit).await, Told::Done { .. })
+                && !matches!(rig.call(gateway, project, group, is_commit).await, Told::Done { .. })
                 && !rig.record.are_failures_final.get()
             {
                 sleep(Duration::from_millis(random_range(PAUSES))).await;
@@ -194,7 +198,7 @@ impl Rig {
         let mut request = [&group.0[..], &number.to_le_bytes()].concat();
         request.resize(bytes, 0);
         let sight = (!is_commit && self.record.are_reads_of_snapshots.get()).then_some(Sight::One(group));
-        let order = Order { sight, ..Order::plain(method, Library::None, request.into()) };
+        let order = Order { sight, project, ..Order::plain(method, Library::None, request.into()) };
         let through = &self.gateways[gateway];
         let unless_done = |may_take_effect| if may_take_effect { Told::InDoubt } else { Told::NothingDone };
         let told = match through.cluster.to_group(Some(group), &order, true, limit).await {

@@ -9,6 +9,7 @@ use quorate_admission::{Class, Request as Work, Settings};
 use quorate_call::wire::{self, Condition, Head, Pong, Preface, Reply, Request, Welcome};
 use quorate_call::{Answer, Message, Order};
 use quorate_protocol::{Instant, NodeId, Shard};
+use quorate_trace::{Spent, Wait};
 use quorate_transport::frame::{Connection, Inbox, Outbox};
 use quorate_transport::uptime;
 use quorate_turn::admission::{Admission, ControllerCell};
@@ -206,6 +207,7 @@ impl Node {
         let partition = group.shard(super::SHARDS).partition(super::PARTITIONS);
         let worker = &self.workers[partition.index() % self.workers.len()];
         let deadline = std::time::Instant::now() + expires.since(uptime());
+        let arrived = uptime();
         let _permit = match worker
             .admission
             .admit(Work::new(Class::Call, self.record.project_of(call)).costing(1).by(deadline))
@@ -214,6 +216,7 @@ impl Node {
             Ok(permit) => permit,
             Err(rejected) => return Answer::refusal(Status::unavailable(rejected.to_string())),
         };
+        let spent = Some(Spent::on(Wait::Queue, uptime().since(arrived)));
         let is_dear =
             order.method.writes() || (self.is_behind.get() && !self.record.are_reads_of_snapshots.get());
         worker.core.carry(if is_dear { TO_COMMIT } else { TO_READ }).await;
@@ -230,7 +233,7 @@ impl Node {
         if is_dear {
             sleep(ROUND).await;
         }
-        Answer { result: Ok(Message::copied(&reply)), ..answer }
+        Answer { result: Ok(Message::copied(&reply)), spent, ..answer }
     }
 
     fn welcome(&self, worker: &Worker) -> Welcome {

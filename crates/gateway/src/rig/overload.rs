@@ -52,17 +52,70 @@ fn twice_and_five_times_the_saturation_keep_the_rate_and_leave_no_backlog() {
     }
 }
 
+/// Bug 6602.
 #[test]
-#[should_panic(expected = "known issue 6602:")]
-fn known_issue_6602_the_calls_that_are_served_are_quick_from_the_sixth_second_of_an_overload() {
+fn the_calls_that_are_served_are_quick_from_the_sixth_second_of_an_overload() {
     for load in [2.0, 5.0] {
         at_one_node(async |rig| {
             rig.watch_at(load, 6).await;
             let overloaded = rig.watch_at(load, 4).await;
             assert!(overloaded.done_per_second > 0.9 * SATURATION, "{overloaded:?}");
-            assert!(overloaded.reads[1] < 600, "known issue 6602: {overloaded:?}");
+            assert!(overloaded.reads[1] < 600, "{overloaded:?}");
         })
     }
+}
+
+/// A refusal would take the node's time, and bring its client back at once.
+#[test]
+fn an_overloaded_node_is_sent_only_the_calls_that_it_serves() {
+    at_one_node(async |rig| {
+        rig.watch_at(5.0, 6).await;
+        let (before, overloaded) = (rig.nodes[0].calls.get(), rig.watch_at(5.0, 4).await);
+        let sent = (rig.nodes[0].calls.get() - before) as f64 / 4.0;
+        assert!(
+            sent < 1.05 * overloaded.done_per_second && overloaded.in_doubt == 0,
+            "{sent}: {overloaded:?}"
+        );
+    })
+}
+
+#[test]
+fn a_project_that_has_used_up_its_credit_takes_none_of_anothers() {
+    at_one_node(async |rig| {
+        let _flood = rig.offer_for(load::FLOODING, 0, 5.0 * SATURATION);
+        let [onset, later] = [rig.watch_at(0.05, 2).await, rig.watch_at(0.05, 8).await];
+        assert!(onset.failed + later.failed == 0 && later.reads[1] < 200, "{onset:?} {later:?}");
+    })
+}
+
+/// Bug 11700. The backlog takes longer to clear than a call lives, so the first calls must not wait for all later ones.
+#[test]
+fn a_short_stall_of_a_nearly_full_link_fails_no_call() {
+    at_one_node(async |rig| {
+        let (_clients, access) = (rig.offer(0, 2000.0), &rig.gateways[0].access);
+        let need = rig.need().await;
+        access.narrow(Some(need.map(|it| it * 1.1)));
+        rig.watch(0..1, 2).await;
+        access.narrow(Some([1e4; 2]));
+        sleep(Duration::from_millis(500)).await;
+        access.narrow(Some(need.map(|it| it * 1.1)));
+        let after = rig.watch(0..1, 10).await;
+        assert_eq!(after.failed, 0, "{after:?}");
+    })
+}
+
+/// Bug 11701. While a region is out, no home gives a share of its groups away.
+#[test]
+fn a_starved_node_fails_no_call_while_another_region_is_dark() {
+    Rig::run(0, Shape::SMALL, async |rig| {
+        rig.record.are_failures_final.set(true);
+        rig.nodes[4].kill();
+        let _clients = rig.offer(0, 0.5 * SATURATION);
+        rig.watch(0..1, 2).await;
+        rig.nodes[0].starve(0.25 * 0.25);
+        let starved = rig.watch(0..1, 12).await;
+        assert_eq!(starved.failed, 0, "{starved:?}");
+    })
 }
 
 /// Bugs 3124 and 5860. On each of 32 connections, another project has as many groups of a wide commit under way as a gateway allows.

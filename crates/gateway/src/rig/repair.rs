@@ -74,3 +74,22 @@ fn neither_snapshot_reads_wait_nor_calls_that_another_region_can_serve() {
         })
     }
 }
+
+/// Bug 3069.
+#[test]
+fn a_home_that_is_behind_gets_only_the_calls_that_no_other_node_has_room_for() {
+    on_small_nodes(async |rig| {
+        rig.record.are_failures_final.set(true);
+        rig.nodes[0].is_behind.set(true);
+        sleep(Duration::from_secs(1)).await;
+        let _clients = rig.offer(0, 400.0);
+        rig.watch(0..1, 1).await;
+        let at_home =
+            |it: &load::Summary, seconds: f64| 1.0 - it.done_abroad as f64 / seconds / it.done_per_second;
+        let with_room = rig.watch(0..1, 2).await;
+        assert!(with_room.failed == 0 && at_home(&with_room, 2.0) < 0.01, "{with_room:?}");
+        rig.nodes[1..].iter().for_each(|node| node.starve(0.004));
+        let without = rig.watch(0..1, 12).await;
+        assert!(without.failed == 0 && at_home(&without, 12.0) > 0.2, "{without:?}");
+    })
+}

@@ -14,7 +14,7 @@ impl Rig {
     }
 
     /// The bytes that the first gateway sends and receives in a second, at its present load.
-    async fn need(&self) -> [f64; 2] {
+    pub async fn need(&self) -> [f64; 2] {
         let before = self.gateways[0].access.carried();
         assert_eq!(self.watch(0..1, 2).await.failed, 0);
         let after = self.gateways[0].access.carried();
@@ -87,8 +87,8 @@ fn seventy_five_gateways_lose_no_call_when_one_region_of_a_hundred_and_eighty_no
 }
 
 /// The first gateway's access to the network carries only this part of its load for a while. All that it allows must be done,
-/// and quickly. No commit may end in doubt, and soon afterwards all must be as before. Returns the median read.
-fn check_narrow_link(shape: Shape, rate: f64, part: f64, seconds: u64, median: u128) -> u128 {
+/// and quickly. No commit may end in doubt, and soon afterwards all must be as before.
+fn check_narrow_link(shape: Shape, rate: f64, part: f64, seconds: u64) {
     Rig::run(0, shape, async |rig| {
         let _clients = rig.offer(0, rate);
         rig.watch(0..1, 2).await;
@@ -98,46 +98,39 @@ fn check_narrow_link(shape: Shape, rate: f64, part: f64, seconds: u64, median: u
         access.narrow(Some(need.map(|it| it / 0.65)));
         rig.watch(0..1, 10).await;
         let after = rig.watch(0..1, 2).await;
-        assert!(narrow.done_per_second > 0.85 * rate * part && narrow.reads[0] <= median, "{narrow:?}");
+        assert!(narrow.done_per_second > 0.85 * rate * part && narrow.reads[0] <= 200, "{narrow:?}");
         assert_eq!(narrow.in_doubt, 0);
         assert!(after.failed == 0 && after.reads[1] <= 200, "{after:?}");
-        narrow.reads[0]
     })
 }
 
 /// Bug 6104.
 #[test]
 fn a_narrow_link_is_used_well_and_its_calls_stay_quick() {
-    check_narrow_link(Shape::SMALL, 2000.0, 0.77, 20, 200);
+    check_narrow_link(Shape::SMALL, 2000.0, 0.77, 20);
 }
 
 /// Bug 2700. All nodes are late by turns, and copies of their calls would only add to the queue.
 #[test]
 fn so_is_one_that_the_links_to_many_nodes_share() {
-    check_narrow_link(Shape { gateways_per_region: 1, ..Shape::PEAK }, 10_000.0, 0.77, 10, 200);
+    check_narrow_link(Shape { gateways_per_region: 1, ..Shape::PEAK }, 10_000.0, 0.77, 10);
 }
 
+/// Bug 2700. Links are opened while the queue stands, and must not take it for their path.
 #[test]
 fn so_is_one_that_carries_only_a_fifth_of_the_load() {
-    check_narrow_link(MEDIUM, 3000.0, 0.2, 6, 1000);
-}
-
-#[test]
-#[should_panic(expected = "known issue 2700:")]
-fn known_issue_2700_calls_are_quick_on_a_link_that_carries_only_a_fifth_of_the_load() {
-    let median = check_narrow_link(MEDIUM, 3000.0, 0.2, 6, 1000);
-    assert!(median <= 200, "known issue 2700: the median read has taken {median} ms");
+    check_narrow_link(MEDIUM, 3000.0, 0.2, 6);
 }
 
 /// Makes all of the first gateway's paths so much longer, which must fail no call. Returns by how many milliseconds the slower
-/// reads exceed that, once they have had some seconds to settle.
-fn excess_on_a_longer_path(shape: Shape, rate: f64, millis: u64, is_home_dead: bool, seconds: u64) -> u128 {
+/// reads exceed that, once they have had four seconds to settle.
+fn excess_on_a_longer_path(shape: Shape, rate: f64, millis: u64, is_home_dead: bool) -> u128 {
     Rig::run(0, shape, async |rig| {
         let _clients = rig.offer(0, rate);
         rig.nodes.iter().filter(|it| is_home_dead && it.id.region.index() == 0).for_each(|it| it.kill());
         let before = rig.watch(0..1, 3).await;
         rig.gateways[0].access.lengthen(millis);
-        let (first, later) = (rig.watch(0..1, seconds).await, rig.watch(0..1, 2).await);
+        let (first, later) = (rig.watch(0..1, 4).await, rig.watch(0..1, 2).await);
         assert_eq!([before.failed, first.failed, later.failed], [0; 3]);
         later.reads[1].saturating_sub(millis.into())
     })
@@ -146,19 +139,12 @@ fn excess_on_a_longer_path(shape: Shape, rate: f64, millis: u64, is_home_dead: b
 #[test]
 fn a_path_that_suddenly_becomes_longer_is_not_taken_for_a_narrow_one() {
     let excesses = [
-        excess_on_a_longer_path(Shape::SMALL, 7000.0, 500, false, 4),
-        excess_on_a_longer_path(Shape::SMALL, 7000.0, 110, true, 4),
-        excess_on_a_longer_path(MEDIUM, 7000.0, 500, true, 6),
-        excess_on_a_longer_path(MEDIUM, 300.0, 1000, false, 4),
+        excess_on_a_longer_path(Shape::SMALL, 7000.0, 500, false),
+        excess_on_a_longer_path(Shape::SMALL, 7000.0, 110, true),
+        excess_on_a_longer_path(MEDIUM, 7000.0, 500, true),
+        excess_on_a_longer_path(MEDIUM, 300.0, 1000, false),
     ];
     assert!(excesses.iter().all(|&it| it <= 150), "{excesses:?}");
-}
-
-#[test]
-#[should_panic(expected = "known issue 2700:")]
-fn known_issue_2700_longer_paths_to_many_stand_ins_settle_in_four_seconds() {
-    let excess = excess_on_a_longer_path(MEDIUM, 7000.0, 500, true, 4);
-    assert!(excess <= 150, "known issue 2700: reads still wait for {excess} ms");
 }
 
 /// Its region never falls silent, and no other region can stand in.
@@ -237,7 +223,7 @@ fn a_gateway_that_loses_its_core_in_fits_holds_no_call_back() {
 #[test]
 fn a_burst_on_a_wide_link_waits_for_credit_only_for_a_moment() {
     Rig::run(0, Shape::SMALL, async |rig| {
-        (0..1500).for_each(|_| rig.begin(0));
+        (0..1500).for_each(|_| rig.begin(load::WATCHED, 0));
         let burst = rig.watch(0..1, 1).await;
         // The node's core takes 95 ms over them.
         assert!(burst.done_per_second == 1500.0 && burst.failed == 0 && burst.reads[1] < 120, "{burst:?}");

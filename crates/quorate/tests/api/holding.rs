@@ -419,17 +419,29 @@ async fn check_memory_of_calls(max_request_mib: usize) {
     assert!(grown <= charged, "the calls take {grown} MiB, and are charged {charged}");
 }
 
-/// Bug 7070. The memory holds about 36 of them at a time.
-#[tokio::test(flavor = "multi_thread")]
-async fn commits_of_a_few_kilobytes_wait_for_memory_like_smaller_ones() {
+/// Sends 70 commits at once to a worker whose memory holds about half of them. Returns how many it refuses for that.
+async fn refused_for_memory(mutations: impl Fn(usize) -> Vec<pb::Mutation>) -> usize {
     let running =
         Running::start(|it| it.settings = vec!["workers=1".into(), "max_request_mib=1".into()]).await;
     let client = Client::plain(&running.nodes[0]);
-    let commit = async |number: usize| client.commit(None, &[put(&format!("n{number}"), blob(4000))]).await;
+    let commit = async |number: usize| client.commit(None, &mutations(number)).await;
     patiently(async || commit(0).await).await.unwrap();
     let answers = futures_util::future::join_all((1..=70).map(commit)).await;
     let is_for_memory = |why: &tonic::Status| why.message().contains("call/bytes");
-    assert_eq!(answers.into_iter().filter_map(Result::err).filter(is_for_memory).count(), 0);
+    answers.into_iter().filter_map(Result::err).filter(is_for_memory).count()
+}
+
+/// Bug 7070.
+#[tokio::test(flavor = "multi_thread")]
+async fn commits_of_a_few_kilobytes_wait_for_memory_like_smaller_ones() {
+    assert_eq!(refused_for_memory(|number| vec![put(&format!("n{number}"), blob(4000))]).await, 0);
+}
+
+/// Bug 11703.
+#[tokio::test(flavor = "multi_thread")]
+async fn so_do_commits_that_are_much_larger_once_they_are_decoded() {
+    let tiny = |number| (0..40).map(|it| put(&format!("n{number}/{it}"), blob(1))).collect();
+    assert_eq!(refused_for_memory(tiny).await, 0);
 }
 
 /// Bug 730. No call here names its project in a header, and the raw connections leave no room for their replies.
