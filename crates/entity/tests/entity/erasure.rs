@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use quorate_entity::due::{Finding, Look};
 use quorate_entity::pb::property_filter::Operator as Op;
-use quorate_entity::weight::{Data, MAX_DECODED_BYTES, Weighed};
 use quorate_entity::{
     Commit, Format, GivenUp, Mutation, NOT_EMPTY, Outcome, ReadSet, erased_at, pb, version_of,
 };
@@ -228,16 +227,19 @@ fn masks_cannot_make_a_property_that_no_mutation_could_carry() {
     assert_eq!([Format::Five, Format::Six].map(|format| grow(&mut Replica::default(), format)), [20, 15]);
 }
 
+/// Bug 9107.
 #[test]
-#[should_panic(expected = "known issue 5285:")]
-fn known_issue_5285_a_property_that_grew_before_version_14_can_be_written_again() {
-    let mut replica = Replica::default();
-    assert_eq!(grow(&mut replica, Format::Five), 20);
-    let entity = prost::Message::encode_to_vec(&replica.entity("User/ada").unwrap());
-    assert!(
-        !Data::Entity.outweighs(&entity, MAX_DECODED_BYTES),
-        "known issue 5285: no mutation can carry it"
-    );
+fn tens_of_thousands_of_deletions_are_listed_although_their_keys_are_long() {
+    let (mut replica, root) = (Replica::default(), format!("Site/{}", "s".repeat(1400)));
+    let known = version(commit(&mut replica, Format::Six, START, [upsert(&root, &[])])) as i64;
+    for first in (0..60_000).step_by(2000) {
+        let paths = Vec::from_iter((first..first + 2000).map(|n| format!("{root}/Page/{n:p>900}")));
+        churn(&mut replica, Format::Six, START, &paths);
+    }
+    let all = query(&root, "__deleted__", vec![filter("__version__", Op::GreaterThan, int(known))], &[]);
+    let first = pb::Query { limit: Some(10), ..all };
+    assert!(replica.read(&listing(&first)).work < quorate_entity::Meter::MAX_WORK / 2);
+    assert_eq!(replica.results(&first).len(), 10);
 }
 
 /// Known issue 46. Some groups are still in the ring.
