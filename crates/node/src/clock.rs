@@ -310,7 +310,7 @@ impl WallClock {
     }
 
     /// What the clocks that have been heard lately show, if the time is confirmed.
-    pub fn showing(&self) -> Option<Clocks> {
+    fn showing(&self, dates: &Dates) -> Option<Clocks> {
         let (date, others, own) = (self.confirmed_time()?, self.shown_by_others(), micros_since_1970());
         let mut shown = Vec::from_iter(others.iter().flatten().copied().chain([own]));
         shown.sort_unstable();
@@ -318,6 +318,7 @@ impl WallClock {
             date,
             slowest: shown[0],
             second_slowest: *shown.get(1).unwrap_or(&own),
+            is_slowest_within_a_leap: dates.is_within_a_leap(shown[0], self.running_time()),
             fastest: shown[shown.len() - 1],
             are_all_heard: shown.len() == self.quorum.count(),
             is_alone: self.quorum == Quorum::ONE,

@@ -96,11 +96,16 @@ impl Stamps {
 
     /// Whether a clock that shows this date has been put right. A rise that another node has asked for may have been too small.
     fn have_been_ahead_of(&self, Date { time, offset, running, .. }: Date) -> bool {
+        time.saturating_add(offset).saturating_add(MAX_SKEW) < self.highest
+            && self.is_within_a_leap(time, running)
+    }
+
+    /// Whether a clock that shows this time has undone a leap.
+    fn is_within_a_leap(&self, time: u64, running: u64) -> bool {
         let undoes =
             |&(from, to): &(Used, u64)| (from.at_least(running).saturating_sub(MAX_SKEW)..to).contains(&time);
         let is_back = |from: &Used| time.abs_diff(from.at(running)) < MAX_SKEW;
-        time.saturating_add(offset).saturating_add(MAX_SKEW) < self.highest
-            && (self.leaps.iter().any(undoes) || self.witnessed.iter().any(is_back))
+        self.leaps.iter().any(undoes) || self.witnessed.iter().any(is_back)
     }
 }
 
@@ -140,6 +145,11 @@ impl Dates {
     /// Whether this stamp is so far below that one that the clocks may have been put right.
     pub fn is_behind(&self, stamp: Stamp) -> bool {
         stamp.version() < self.highest().saturating_sub(MAX_SKEW)
+    }
+
+    /// Whether some clock that shows this time, at this running time, has undone a leap of the date.
+    pub fn is_within_a_leap(&self, time: u64, running: u64) -> bool {
+        self.stamps.lock().is_within_a_leap(time, running)
     }
 
     /// Stores a stamp that is about to be used, unless the stored one will still cover it after this `lead`, in microseconds.

@@ -44,6 +44,8 @@ pub struct Clocks {
     pub slowest: u64,
     /// All but one of them do. With one region, that is its clock.
     pub second_slowest: u64,
+    /// The slowest shows a time that the date has leapt over, so it may have been put right.
+    pub is_slowest_within_a_leap: bool,
     /// What the fastest of them shows.
     pub fastest: u64,
     /// Those are the clocks of all regions.
@@ -114,12 +116,17 @@ impl Reckoning {
         let mut reckoned = self.latest.0 + at_the_least(running.saturating_sub(self.latest.1));
         // All clocks have once been fast, or all are slow now. Only the first does harm, and none where the one clock is the date.
         let is_refuted = clocks.are_all_heard && !clocks.is_alone && reckoned > clocks.fastest + DELAY;
-        if is_refuted {
+        // One clock is enough for that if it has gone back to where all were before they leapt.
+        let is_undone =
+            clocks.is_slowest_within_a_leap && !clocks.is_alone && reckoned > clocks.slowest + DELAY;
+        if is_undone {
+            reckoned = clocks.slowest;
+        } else if is_refuted {
             reckoned = clocks.slowest.max(clocks.fastest.saturating_sub(AGREEMENT));
         }
         let limit = from + 2 * running.saturating_sub(then);
         let shown = if clocks.are_all_heard { clocks.slowest.min(limit) } else { 0 };
-        if is_refuted || shown > reckoned {
+        if is_undone || is_refuted || shown > reckoned {
             self.latest = (reckoned.max(shown), running);
         }
         let reached = reckoned.max(shown);

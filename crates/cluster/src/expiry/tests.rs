@@ -38,6 +38,8 @@ struct World {
     is_dark: [bool; 5],
     /// How late each node hears of the running time.
     delays: [u64; 5],
+    /// The nodes know that the date has leapt from the true time.
+    has_leapt: bool,
     mistake: Option<Mistake>,
 }
 
@@ -77,6 +79,7 @@ impl World {
             date: shown[shown.len() / 2],
             slowest: shown[0],
             second_slowest: shown[1],
+            is_slowest_within_a_leap: self.has_leapt && shown[0] == self.truth,
             fastest: shown[shown.len() - 1],
             are_all_heard: shown.len() == 5 || self.mistake == Some(Mistake::DarkRegionsAreIgnored),
             is_alone: false,
@@ -267,9 +270,24 @@ fn two_clocks_that_are_put_right_end_the_lead_that_all_have_had() {
     assert_eq!([2, 3, 4, 5].map(lead_after_putting_right), [0; 4]);
 }
 
+/// Bug 10806.
+#[test]
+fn one_clock_that_undoes_a_leap_of_all_clocks_ends_their_lead() {
+    for is_set_before_the_leap in [true, false] {
+        let mut world = if is_set_before_the_leap { World::with_a_policy() } else { World::new() };
+        (world.errors, world.has_leapt) = ([DAY; 5], true);
+        world.order(0, &set("mail", true)).unwrap();
+        assert!(world.run(60) >= 3600);
+        (world.errors[0], world.is_dark[4]) = (0, true);
+        assert!(world.run(0) <= 0 && world.run(1) <= 0);
+        (world.has_leapt, world.nodes) = (false, Default::default());
+        assert!(world.run(10) <= 0, "a node that knows of no leap goes by the anchor");
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue 10806:")]
-fn known_issue_10806_one_clock_that_is_put_right_ends_the_lead_that_all_have_had() {
+fn known_issue_10806_one_clock_that_is_put_right_ends_the_lead_of_a_cluster_that_has_known_no_other_date() {
     assert!(lead_after_putting_right(1) <= 0, "known issue 10806: it passes for a slow clock");
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quorate_cluster::Directory;
+use quorate_cluster::{Clocks, Directory};
 use quorate_entity::{Horizon, Offsets, Stamp};
 use quorate_protocol::Quorum;
 use quorate_protocol::version::Feature;
@@ -37,6 +37,11 @@ impl Stamper {
     /// The date that a stamp would be made of. Storing a doubtful one would bring a needless rise.
     pub fn date(&self) -> Option<Date> {
         self.wall.confirmed_date().filter(|_| !self.informed.is_in_doubt())
+    }
+
+    /// What the clocks that have been heard lately show, if the time is confirmed.
+    pub fn showing(&self) -> Option<Clocks> {
+        self.wall.showing(&self.dates)
     }
 
     pub(super) fn has_dates(&self) -> bool {

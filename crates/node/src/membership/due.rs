@@ -122,7 +122,7 @@ impl Membership {
     async fn do_what_is_due(&self, may_tidy: bool) -> Result<bool, Error> {
         let (map, store) = (self.map(), self.node.store.clone());
         let Some(clocks) =
-            self.node.clock.wall.showing().filter(|_| map.allows(Feature::Expiry) && !self.is_cut_off())
+            self.node.clock.showing().filter(|_| map.allows(Feature::Expiry) && !self.is_cut_off())
         else {
             return Ok(false);
         };
@@ -233,7 +233,7 @@ impl Membership {
     }
 
     async fn tidy(&self, group: GroupId) -> Result<(), Error> {
-        let Some(clocks) = self.node.clock.wall.showing() else { return Ok(()) };
+        let Some(clocks) = self.node.clock.showing() else { return Ok(()) };
         let stamp = self.map().offsets().stamp(clocks.slowest);
         for _ in 0..TIDIES_AT_ONCE {
             let tidy = |id, begun, now| Commit::tidy(id, begun, stamp.min(now));

@@ -43,7 +43,7 @@ impl Membership {
 
     /// The same with the clocks as they are now, if the time is confirmed.
     pub(super) fn present(&self, stored: &Expiry) -> Option<Present> {
-        self.node.clock.wall.showing().map(|clocks| self.present_of(stored, clocks))
+        self.node.clock.showing().map(|clocks| self.present_of(stored, clocks))
     }
 
     /// Changes the policies. Once this has returned, no further delete is proposed under a policy that it has ended.
@@ -63,7 +63,7 @@ impl Membership {
             if !map.allows(Feature::Expiry) {
                 return Err("expiry needs version 14. Give `quorate cluster upgrade` first".into());
             }
-            let clocks = self.node.clock.wall.showing().ok_or(NOT_CONFIRMED)?;
+            let clocks = self.node.clock.showing().ok_or(NOT_CONFIRMED)?;
             let changed = change.apply(self.present_of(&map.expiry(), clocks), clocks);
             map.set_expiry(&changed.map_err(|obstacle| self.explain(obstacle, clocks.date))?);
             if matches!(change, ExpiryChange::Set { .. }) { map.check_catalog() } else { Ok(()) }
@@ -102,10 +102,6 @@ impl Membership {
 
     async fn clocks(&self, deadline: Instant) -> Result<Clocks, Error> {
         self.node.clock.confirmed_stamp(deadline).await?;
-        self.node
-            .clock
-            .wall
-            .showing()
-            .ok_or_else(|| Error::Unavailable { why: NOT_CONFIRMED.into(), sent: false })
+        self.node.clock.showing().ok_or_else(|| Error::Unavailable { why: NOT_CONFIRMED.into(), sent: false })
     }
 }
