@@ -124,10 +124,12 @@ pub fn examine(
     terms: Option<Terms>,
 ) -> Result<Examined, Status> {
     let naming = terms.map(|terms| Naming { terms, places: Vec::new() });
+    // Only a node can tell whether the gateway's token allows what the command line may do beyond other callers.
+    let (habits, is_command) = (library.habits(), library == Library::Command);
     let prepared = prepare(
         method,
         request,
-        Sender { naming: naming.as_ref(), habits: library.habits(), ..Sender::default() },
+        Sender { naming: naming.as_ref(), habits, is_command, ..Sender::default() },
     )?;
     let (handle, mut begins, mut previous) = (prepared.handle, None, Bytes::new());
     if let Action::Read(_, Some(options)) | Action::Global(_, Some(options)) = &prepared.action

@@ -394,18 +394,34 @@ async fn an_entity_that_has_outgrown_a_mutation_comes_back() {
     assert_eq!(comes_back(grow).await, [true; 2]);
 }
 
-/// Bug 5285. Before version 14, masks could make such a property.
-#[test]
-fn an_entity_with_a_property_that_has_outgrown_a_mutation_comes_back() {
+/// An export of one entity, with a property that no mutation can carry. Before version 14, masks could make one.
+fn overgrown_export() -> tempfile::NamedTempFile {
     use serde_json::json;
-    let desk = Desk::new();
-    let (_server, url) = (desk.serve(""), desk.url());
     let point = |n: i64| json!({ "entityValue": { "properties": { "v": { "integerValue": n.to_string() } } }, "excludeFromIndexes": true });
     let points = json!({ "arrayValue": { "values": Vec::from_iter((0..40_000).map(point)) } });
     let chart =
         json!({ "key": { "path": [{ "kind": "User", "id": "1" }] }, "properties": { "points": points } });
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, format!("{chart}\n")).unwrap();
+    file
+}
+
+/// Bug 5285.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_entity_with_such_a_property_is_imported_through_a_gateway() {
+    let rig = crate::rig::Rig::start_with(|options| options.gateways = true).await;
+    let (desk, file) = (Desk::new(), overgrown_export());
+    let flags = format!("--project test --endpoint {}", rig.demo.gateways().await.unwrap()[0].endpoint);
+    desk.run(&format!("quorate import {} {flags}", file.path().display()));
+    assert_eq!(desk.run(&format!("quorate export {flags}")).matches("integerValue").count(), 40_000);
+}
+
+/// Bug 5285.
+#[test]
+fn an_entity_with_a_property_that_has_outgrown_a_mutation_comes_back() {
+    let desk = Desk::new();
+    let (_server, url) = (desk.serve(""), desk.url());
+    let file = overgrown_export();
     desk.run(&format!("quorate import {} --project test", file.path().display()));
     let all = desk.run("quorate export --project test");
     assert_eq!(all.matches("integerValue").count(), 40_000);
