@@ -12,4 +12,16 @@
 
 **The cost.** A `Rollback` that overtakes the first one's check is told that the reads could not be checked.
 
-**What is left.** The verdict is only in memory, so a restart of the gateway loses it.
+## After a restart
+
+The verdict was only in memory. A restarted gateway or node knew only that the transaction had never committed, and its `Rollback` succeeded.
+
+A gateway now puts an empty record in its commit list before it shows a transaction's first provisional read. The record has a key of its own, so earlier releases do not meet it. A node needs none: the `Rollback` comes with the token that asks for such reads. Both then say that the reads could not be checked.
+
+A bit in the transaction's id would have needed no record, but a gateway learns only from the first read whether its token asks for provisional reads.
+
+A transaction whose read or commit has been told since that it is aborted can still be rolled back. Its program has not acted on the reads, and Go's library runs a transaction again only after a `Rollback` that has succeeded.
+
+**The test** is `a_rollback_after_a_restart_does_not_vouch_for_provisional_reads`. The simulator used to excuse every `Rollback` that found its transaction closed. It now does so only after a commit or a refused read.
+
+**The cost.** Each such transaction takes one more record in the list, without a sync. After a restart, a `Rollback` gets the error although its reads may have been true, or an earlier `Rollback` has succeeded.

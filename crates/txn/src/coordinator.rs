@@ -160,6 +160,11 @@ enum Record {
     CommittedNothing(u64),
 }
 
+/// The key of an empty record, which says that a transaction has been shown provisional reads. Earlier releases do not look for it.
+fn key_of_provisional_reads(id: TxnId) -> [u8; 16] {
+    id.0.map(|byte| !byte)
+}
+
 /// What a gateway knows of a transaction that is not open.
 enum Standing {
     /// It never commits.
@@ -354,7 +359,19 @@ impl Coordinator {
                 _ => Ending::Aborted,
             });
         }
-        Next::End(match (self.standing(handle), &call.ask) {
+        let standing = self.standing(handle);
+        // Its verdict has been forgotten, as by a restart.
+        if status.is_none()
+            && matches!(standing, Standing::Unsent { .. })
+            && self.list.get(key_of_provisional_reads(handle.id)) != Ok(None)
+        {
+            if matches!(call.ask, Ask::Rollback) {
+                return Next::End(Ending::RolledBackUnconfirmed);
+            }
+            // Its program now hears that it is aborted, and may roll it back in order to run it again.
+            self.table.record(handle.id, TxnStatus::Abandoned);
+        }
+        Next::End(match (standing, &call.ask) {
             // A node knows as much as this gateway does, and it can also settle the transactions that nodes have begun.
             (Standing::Foreign, &(Ask::Read(group) | Ask::Commit(Primary { group, .. }))) => {
                 return call.send(To::Group(Some(group)), Step::Plain);
@@ -455,10 +472,17 @@ impl Coordinator {
         if heard.fate == Fate::NoHome {
             call.unwanted = self.table.close(call.handle.id, TxnStatus::Abandoned).and_then(|open| open.held);
         }
-        let mut open = self.table.touch(call.handle.id, now);
-        if let Some((open, home)) = open.as_mut().zip(heard.home) {
-            open.is_provisional |= home.ticket.is_provisional && !call.handle.read_only;
+        let handle = call.handle;
+        if heard.home.is_some_and(|home| home.ticket.is_provisional && !handle.read_only)
+            && let Some(open) = self.table.touch(handle.id, now)
+            && !std::mem::replace(&mut open.is_provisional, true)
+            && let Err(why) = self.list.put(key_of_provisional_reads(handle.id), handle.begun, &[])
+        {
+            self.table.close(handle.id, TxnStatus::Abandoned);
+            call.unwanted = heard.home;
+            return Next::End(Ending::Unlisted(why));
         }
+        let open = self.table.touch(handle.id, now);
         if open.is_some_and(|open| heard.home.is_none_or(|home| *open.held.get_or_insert(home) == home)) {
             return Next::End(Ending::AsHeard);
         }

@@ -39,11 +39,14 @@ impl Call<'_> {
         };
         let is_usable = |&handle: &Handle| read_only || !self.has_stopped_fence(handle);
         let handle = std::iter::repeat_with(draw).take(MAX_DRAWS).find(is_usable).unwrap_or_else(draw);
-        let is_provisional =
-            !read_only && self.pass.is_some_and(|pass| pass.grant.reads_provisionally(false));
         self.transactions.borrow_mut().begin(handle.id, self.tenant, uptime()).is_provisional =
-            is_provisional;
+            !read_only && self.reads_provisionally();
         Ok((handle, handle.to_bytes(self.database)))
+    }
+
+    /// Whether the caller's token asks for provisional reads.
+    fn reads_provisionally(&self) -> bool {
+        self.pass.is_some_and(|pass| pass.grant.reads_provisionally(false))
     }
 
     /// Whether the caller's token allows no writes.
@@ -111,8 +114,14 @@ impl Call<'_> {
         if self.transactions.borrow().has_lapsed(handle.id) {
             return Err(errors::reads_unconfirmed());
         }
-        let was_told = self.status(handle) == Some(TxnStatus::Committed);
+        let known = self.status(handle);
+        let was_told = known == Some(TxnStatus::Committed);
         match self.fate(handle, Patience::ToTheDeadline).await? {
+            // Its reads are lost with its home, and no other call has told its program that it is aborted.
+            TxnStatus::Abandoned if known.is_none() && self.reads_provisionally() => {
+                self.transactions.borrow_mut().record(handle.id, TxnStatus::Unconfirmed);
+                Err(errors::reads_unconfirmed())
+            }
             TxnStatus::Refused | TxnStatus::Abandoned | TxnStatus::RolledBack => Ok(pb::RollbackResponse {}),
             TxnStatus::Unconfirmed => Err(errors::reads_unconfirmed()),
             TxnStatus::Committed if was_told => Err(errors::has_committed()),

@@ -1,12 +1,16 @@
 //! Provisional reads mean nothing until their commit has succeeded, and only those who ask get them.
 
+use std::time::Duration;
+
 use prost::Message;
 use quorate_entity::pb;
 use quorate_lab::{Fault, NodeInfo};
+use tokio::time::{sleep, timeout};
 use tonic::Code;
 
 use crate::calls::{Client, add, code};
 use crate::commits::JAVA;
+use crate::expensive::patiently;
 use crate::over_http::post;
 use crate::security::Secure;
 
@@ -82,4 +86,40 @@ async fn a_token_or_a_gateway_gets_provisional_reads_only_by_asking() {
     abroad.commit(None, &[add("token", 1)]).await.unwrap();
     _ = asking.get(Some(transaction), "token").await;
     assert_ne!(code(asking.commit(Some(transaction), &[]).await), Code::Ok);
+}
+
+/// Bug 9204.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rollback_after_a_restart_does_not_vouch_for_provisional_reads() {
+    let secure =
+        Secure::start_with(|options| (options.gateways, options.provisional_reads) = (true, true)).await;
+    let (demo, node) = (&secure.running.demo, &secure.running.nodes[0]);
+    let gateway = demo.gateways().await.unwrap().remove(0);
+    let [strict, asking] = ["", " --provisional-reads"]
+        .map(|flags| secure.token(&format!("--project demo --access write{flags}")))
+        .map(|token| secure.client(0, "demo", Some(&token)));
+    let relayed = Client::plain(&NodeInfo { endpoint: gateway.endpoint.clone(), ..node.clone() });
+    let mut verdicts = Vec::new();
+    for (client, name) in
+        [(&relayed, gateway.name()), (&asking, node.name.clone()), (&strict, node.name.clone())]
+    {
+        let read = async || {
+            let transaction = client.begin().await?;
+            client.get(Some(&transaction), "unread").await.map(|_| transaction)
+        };
+        let [left, committed] = &[patiently(&read).await.unwrap(), patiently(&read).await.unwrap()];
+        demo.inject(Fault::Restart { node: name }).await.unwrap();
+        let is_back = async || {
+            while read().await.is_err() {
+                sleep(Duration::from_millis(50)).await
+            }
+        };
+        timeout(Duration::from_secs(60), is_back()).await.unwrap();
+        // A program that has heard of the abort rolls back only in order to run the transaction again.
+        let commit = patiently(async || client.commit(Some(committed), &[add("unread", 1)]).await);
+        assert_eq!(code(commit.await), Code::Aborted);
+        client.rollback(committed).await.unwrap();
+        verdicts.push([code(client.rollback(left).await), code(client.rollback(left).await)]);
+    }
+    assert_eq!(verdicts, [[Code::Aborted; 2], [Code::Aborted; 2], [Code::Ok; 2]]);
 }

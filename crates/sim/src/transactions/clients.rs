@@ -24,6 +24,8 @@ pub struct Work {
     is_acknowledged: bool,
     /// What it was told that says that it never applies.
     denial: Option<&'static str>,
+    /// Whether a read of it was told that it is aborted.
+    has_lost_a_read: bool,
     /// Whether a commit of it has ended in doubt, or without an answer.
     was_in_doubt: bool,
     /// Whether its gateway has lost records that are as new as its id.
@@ -48,6 +50,7 @@ impl World {
             mutations,
             is_acknowledged,
             denial,
+            has_lost_a_read: false,
             was_in_doubt,
             is_robbed,
             commits,
@@ -142,7 +145,10 @@ impl World {
         // Provisional reads count only once their commit has succeeded, or the `Rollback` that has ended them. A write that was never chosen is negative.
         let has_committed = work.is_acknowledged || matches!(ending, Some(Ending::CommittedNothing(_)));
         let is_one_state = work.read.iter().all(|&value| value >= 0 && value == work.read[0]);
-        let has_rolled_back = call.finds_it_open && ending == Some(Ending::RolledBack);
+        work.has_lost_a_read |= matches!(call.ask, Ask::Read(_)) && ending == Some(Ending::Aborted);
+        let may_have_returned_early = work.mutations.is_none() && !work.has_lost_a_read;
+        let has_rolled_back =
+            (call.finds_it_open || may_have_returned_early) && ending == Some(Ending::RolledBack);
         let is_excused = is_provisional(call.work) && !has_committed && !has_rolled_back;
         self.require(is_one_state || is_excused, call.work, "has read no one state of its group");
         self.require(!is_given_up, call.work, "has failed, although it only had to wait for its quota");
