@@ -58,6 +58,8 @@ pub enum Code {
     Compression = 9,
     /// A head does not end.
     TooMuch = 11,
+    /// Nothing was done for the request, and it must be sent over HTTP/1.1.
+    Http1Required = 13,
 }
 
 #[derive(Clone, Copy)]

@@ -89,6 +89,7 @@ pub struct Connection {
     have_windows_grown: bool,
     /// The open-ended answers that have had to wait for room, and no longer do.
     drained: Vec<StreamId>,
+    is_libcurl: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -143,6 +144,7 @@ impl Connection {
             must_confirm_table: false,
             have_windows_grown: false,
             drained: Vec::new(),
+            is_libcurl: false,
         };
         connection.put(kind::SETTINGS, 0, 0, &settings.concat());
         connection.put(kind::WINDOW_UPDATE, 0, 0, &(CONNECTION_WINDOW - FIRST_WINDOW).to_be_bytes());
@@ -202,6 +204,11 @@ impl Connection {
             self.put_go_away(frame::MAX_NUMBER, Code::NoError);
             self.put(kind::PING, 0, 0, &FAREWELL_PING);
         }
+    }
+
+    /// Whether the client has sent the settings that libcurl does, in its order. No program can change those.
+    pub fn is_libcurl(&self) -> bool {
+        self.is_libcurl
     }
 
     /// How many streams are open.

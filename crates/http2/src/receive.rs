@@ -206,6 +206,8 @@ impl Connection {
 
     fn take_settings(&mut self, payload: &[u8]) -> Result<(), Code> {
         let (settings, []) = payload.as_chunks::<6>() else { return Err(Code::FrameSize) };
+        let names = settings.iter().map(|&[high, low, ..]| u16::from_be_bytes([high, low]));
+        self.is_libcurl |= names.eq([setting::MAX_STREAMS, setting::WINDOW, setting::PUSH]);
         let before = self.stream_window;
         for &[high, low, value @ ..] in settings {
             match (u16::from_be_bytes([high, low]), u32::from_be_bytes(value)) {

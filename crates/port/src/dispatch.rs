@@ -61,6 +61,8 @@ pub struct Dispatcher<B> {
     pub is_encrypted: Cell<bool>,
     /// Whether its last round has left requests for the next.
     pub is_behind: Cell<bool>,
+    /// Whether it speaks HTTP/2, and has begun as libcurl does.
+    pub is_libcurl: Cell<bool>,
     pub greeting: Greeting,
     pub receipts: Receipts,
     /// So many more of its reads take the general way, because one of its calls has been invalid.
@@ -77,6 +79,7 @@ impl<B: Backend> Dispatcher<B> {
             arrivals,
             is_encrypted: Cell::new(false),
             is_behind: Cell::new(false),
+            is_libcurl: Cell::new(false),
             greeting: Greeting::default(),
             receipts: Receipts::default(),
             reads_to_check: Cell::new(0),
@@ -299,6 +302,13 @@ impl<B: Backend> Dispatcher<B> {
         tokio::task::yield_now().await;
     }
 
+    /// libcurl shares a connection of HTTP/2 before we can end that. So it gets to commit only over HTTP/1.1, to which it changes by
+    /// itself. Version 7 does not if the connection is ending.
+    pub(crate) fn needs_http1(&self, head: &Head) -> bool {
+        let method = || method_of(head.text(":path")?.split('?').next()?);
+        self.is_libcurl.get() && self.backend.prevents_copies() && method().is_some_and(Method::writes)
+    }
+
     /// libcurl and its like repeat an unanswered request only on a connection that they have used before, for whatever. So a caller
     /// that may do so gets one request on each. A browser keeps its connection to the console.
     fn must_end_after<T>(&self, request: &Request<T>) -> bool {
@@ -316,6 +326,7 @@ impl<B: Backend> Dispatcher<B> {
         };
         self.backend.prevents_copies()
             && Conduct::of(Library::of(headers), headers).resends == Resends::Perhaps
+            && !self.is_libcurl.get()
             && !is_console()
             && bears_the_end()
     }

@@ -118,6 +118,7 @@ pub async fn converse(
         let received = poll_receive(wire, &mut socket, ration.size(), &mut events, cx);
         let waited = if events.is_empty() { None } else { arrivals.waited() };
         arrivals.note_drained(ration.is_drained());
+        dispatcher.is_libcurl.set(wire.borrow().is_libcurl());
         // No call goes on before the cancellations of this round have been seen.
         for event in &events {
             match *event {
@@ -330,6 +331,9 @@ async fn call(
 ) {
     let (wire, id) = (body.wire, body.id);
     let is_grpc = grpc::is_grpc(&head);
+    if !is_grpc && dispatcher.needs_http1(&head) {
+        return wire.borrow_mut().reset(id, Code::Http1Required);
+    }
     let is_watch = head.all(":path").next().is_some_and(|path| watch::is_at(path, is_grpc));
     let delivery = dispatcher.delivery(id);
     let delivery = delivery.as_ref();

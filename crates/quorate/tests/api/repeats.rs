@@ -3,6 +3,8 @@
 use prost::Message;
 use quorate_entity::pb;
 use quorate_entity::pb::commit_request::{Mode, TransactionSelector};
+use quorate_http2::frame::{self, flag, kind};
+use quorate_http2::put_field;
 use quorate_lab::NodeInfo;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -102,6 +104,51 @@ async fn a_node_refuses_exactly_the_commits_that_their_library_may_repeat_and_a_
     }
     for (at, library, expected) in [(node, "curl", false), (node, PYTHON, true), (gateway, "curl", true)] {
         assert_eq!(keeps_the_connection(at, library).await, expected, "{library}");
+    }
+}
+
+/// Sends an empty request over HTTP/2 after the settings with these numbers. Returns whether it is sent to HTTP/1.1.
+async fn is_downgraded(at: &NodeInfo, settings: [u8; 3], method: &str) -> bool {
+    let (mut bytes, mut head) = (frame::PREFACE.to_vec(), Vec::new());
+    frame::put(
+        &mut bytes,
+        kind::SETTINGS,
+        0,
+        0,
+        &settings.map(|it| [0, it, 0, 0, u8::from(it != 2), 0]).concat(),
+    );
+    let path = format!("/v1/projects/demo:{method}");
+    for (name, value) in [(":method", "POST"), (":scheme", "http"), (":path", &path), ("user-agent", "mine")]
+    {
+        put_field(&mut head, name, value.as_bytes());
+    }
+    frame::put(&mut bytes, kind::HEADERS, flag::END_HEADERS | flag::END_STREAM, 1, &head);
+    let mut socket = TcpStream::connect(&at.endpoint).await.unwrap();
+    socket.write_all(&bytes).await.unwrap();
+    loop {
+        let mut header = [0; frame::HEADER_BYTES];
+        socket.read_exact(&mut header).await.unwrap();
+        let mut payload = vec![0; u16::from_be_bytes([header[1], header[2]]).into()];
+        socket.read_exact(&mut payload).await.unwrap();
+        if header[8] == 1 {
+            return header[3] == kind::RESET && payload == [0, 0, 0, 13];
+        }
+    }
+}
+
+/// Bug 11202.
+#[tokio::test(flavor = "multi_thread")]
+async fn libcurl_commits_at_a_node_only_over_http_1_whatever_it_is_called() {
+    let (running, gateways) = crate::through_gateways::start().await;
+    let (node, libcurl, other) = (&running.nodes[0], [3, 4, 2], [2, 4, 3]);
+    for (at, settings, method, expected) in [
+        (node, libcurl, "commit", true),
+        (node, libcurl, "commit?alt=json", true),
+        (node, libcurl, "lookup", false),
+        (node, other, "commit", false),
+        (&gateways[0], libcurl, "commit", false),
+    ] {
+        assert_eq!(is_downgraded(at, settings, method).await, expected, "{settings:?}, {method}");
     }
 }
 
