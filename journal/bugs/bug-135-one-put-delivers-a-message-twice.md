@@ -64,3 +64,18 @@ From version 14, [a cluster's node refuses them](../transactions/libraries-that-
 The test of the refusal is `a_node_refuses_exactly_the_commits_that_their_library_may_repeat_and_a_gateway_takes_them`. The tests that are expected to fail stay, for what is left.
 
 **Since then,** `quorate serve` [keeps a commit list](../transactions/any-request-may-come-twice.md), so neither its crash nor a broken connection to it applies a commit twice. The test is `a_single_node_refuses_only_the_commits_that_may_be_copies`.
+
+## A power cut of `quorate serve`
+
+Its list is never synced, and is dropped after a reboot. But unlike a gateway, it may listen beyond loopback, and a library on another machine sends its copy once the node is back. The copy applied.
+
+| Option | Verdict |
+|---|---|
+| Doubt all such commits for two minutes after a power cut | It costs nothing until then, but every `Put` of Go would fail for those minutes |
+| Put the commit's hash in its id, and search the vote log at the start | It needs no second sync. But the log need not reach back that far, and the start would wait for the search |
+| Sync the list | Its header can reach the disk before its records, and its times are those of one boot |
+| **Sync the hashes of the unread commits to a table of their own** | Chosen, for a node that listens beyond loopback. Commits that wait together share a sync |
+
+**The test** is `a_copy_from_another_machine_does_not_apply_after_a_power_cut`. It deletes the list, and so also shows that such a node no longer needs that. No test cuts the power itself.
+
+**The cost.** A plain commit of a library that may repeat it waits for two syncs in turn. One caller's median was 1.23, 1.40 and 1.34 ms, against 0.92, 0.85 and 0.94 ms in turn before, on four quiet cores of a machine whose disk was busy. A node on loopback, which is the default, pays nothing. Nor do transactions, or the libraries that repeat nothing.

@@ -20,6 +20,7 @@ const LONGEST_EXIT: Duration = Duration::from_secs(1);
 const BACKLOG: i32 = 4096;
 /// It lies in the data folder, since a container that crashes loses every other place.
 const COMMIT_LIST: &str = "commits.list";
+const UNREAD_COMMITS: &str = "commits.unread";
 
 /// Run a single node, for development and tests
 ///
@@ -93,7 +94,15 @@ pub fn run(args: Args) -> Result<()> {
 /// Opens the node's commit list, by which it recognizes a library's copy of a commit.
 pub fn watch_for_copies(config: &Config) -> Result<Arc<Copies>> {
     let path = (!config.is_in_memory()).then(|| config.data.join(COMMIT_LIST));
-    let copies = Copies::new(ListFile::of_a_single_node(path.as_deref())?, Suspects::Unread);
+    let list = ListFile::of_a_single_node(path.as_deref())?;
+    // A power cut also ends every caller that can reach loopback.
+    let copies = if path.is_some() && !config.client_listen.ip().is_loopback() {
+        let path = config.data.join(UNREAD_COMMITS);
+        Copies::outlasting_a_power_cut(list, &path)
+            .with_context(|| format!("cannot use {}", path.display()))?
+    } else {
+        Copies::new(list, Suspects::Unread)
+    };
     quorate_port::keep_notes_with(&copies);
     let ticking = copies.clone();
     // A tick that had to wait for other work would pass for a pause of the process.

@@ -1,8 +1,11 @@
 //! Keeps a caller's own copy of a commit without an id from applying, at a port that the copy is sure to come back to: that of a
 //! gateway, or of a single node. See journal/transactions/any-request-may-come-twice.md.
 
+mod synced;
 mod unread;
 
+use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,6 +16,7 @@ use quorate_txn::{CommitList, Echoes};
 use tonic::Status;
 
 use crate::{Caller, Delivery};
+use synced::SyncedNames;
 use unread::{AllUnread, Unread, of_library};
 
 /// Which commits are in doubt after a crash or a pause.
@@ -29,6 +33,7 @@ pub struct Copies {
     echoes: Mutex<(Echoes, Box<dyn CommitList + Send>)>,
     unread: Mutex<AllUnread>,
     suspects: Suspects,
+    synced: Option<Arc<SyncedNames>>,
 }
 
 impl Copies {
@@ -37,8 +42,29 @@ impl Copies {
 
     /// For a process that has just taken over this list.
     pub fn new(list: impl CommitList + Send + 'static, suspects: Suspects) -> Arc<Copies> {
+        Copies::with(list, suspects, None)
+    }
+
+    /// The same for a port whose callers may outlive its machine. It also syncs the names of their unread commits to this file.
+    pub fn outlasting_a_power_cut(
+        list: impl CommitList + Send + 'static,
+        path: &Path,
+    ) -> io::Result<Arc<Copies>> {
+        let (synced, left) = SyncedNames::open(path, uptime())?;
+        let copies = Copies::with(list, Suspects::Unread, Some(synced));
+        copies.with_echoes(|echoes, list, now| {
+            left.into_iter().for_each(|it| echoes.expect(list, it, None, now))
+        });
+        Ok(copies)
+    }
+
+    fn with(
+        list: impl CommitList + Send + 'static,
+        suspects: Suspects,
+        synced: Option<Arc<SyncedNames>>,
+    ) -> Arc<Copies> {
         let echoes = Mutex::new((Echoes::inherit(&list, uptime()), Box::new(list) as Box<_>));
-        Arc::new(Copies { echoes, unread: Mutex::default(), suspects })
+        Arc::new(Copies { echoes, unread: Mutex::default(), suspects, synced })
     }
 
     /// Notices pauses of the process, and keeps the unread commits in the list.
@@ -47,6 +73,7 @@ impl Copies {
         _ = self.with_echoes(Echoes::tick);
         let due = self.unread.lock().take_due(uptime());
         self.with_echoes(|echoes, list, now| due.into_iter().for_each(|it| echoes.renew(list, it, now)));
+        self.synced.iter().for_each(|synced| synced.tick(uptime()));
     }
 
     /// Call it when a process that is stopping gives no more answers. Its successor then expects copies only of the commits
@@ -89,6 +116,11 @@ impl Copies {
         [end, deadline]: [Instant; 2],
     ) -> Result<(), Status> {
         let (library, followed) = (caller.library, delivery.filter(|_| caller.conduct.may_resend()));
+        let mut place = None;
+        if let Some(synced) = self.synced.as_ref().filter(|_| followed.is_some()) {
+            let held = synced.hold(of_library(content, library)).await;
+            place = Some(held.map_err(|why| unlisted(format!("cannot sync the commit's name: {why}")))?);
+        }
         if let Some(delivery) = followed
             && !Unread::await_verdicts(self, content, library, delivery, end).await
         {
@@ -102,7 +134,7 @@ impl Copies {
             }
             let admitted = echoes.admit(list, name, library.resends_when_late(), now);
             if let (Ok(true), Some(delivery)) = (&admitted, followed) {
-                Unread::begin(self, content, library, delivery, deadline);
+                Unread::begin(self, content, library, delivery, deadline, place);
             }
             admitted
         });

@@ -11,6 +11,7 @@ use quorate_call::Library;
 use quorate_transport::uptime;
 use quorate_txn::Echoes;
 
+use super::synced::Place;
 use super::{Copies, Suspects};
 use crate::delivery::{Delivery, Original, Receipt, Suspect};
 
@@ -68,6 +69,7 @@ pub struct Unread {
     will_echo: bool,
     /// No copy comes after this time.
     end: Option<quorate_protocol::Instant>,
+    place: Option<Place>,
 }
 
 impl Unread {
@@ -78,6 +80,7 @@ impl Unread {
         library: Library,
         delivery: &Delivery,
         deadline: Instant,
+        place: Option<Place>,
     ) {
         let key = {
             let all = &mut copies.unread.lock();
@@ -85,7 +88,7 @@ impl Unread {
             (of_library(content, library), all.last_number)
         };
         let end = delivery.expires.get().filter(|_| library.keeps_its_deadline());
-        let unread = Unread { copies: copies.clone(), key, will_echo: true, end };
+        let unread = Unread { copies: copies.clone(), key, will_echo: true, end, place };
         let original = delivery.follow(library, move |receipt| {
             // Java's client cancels a call that has timed out just as its program would.
             let may_have_timed_out = match receipt {
@@ -131,6 +134,7 @@ impl Drop for Unread {
             commits.remove(&self.key);
             if self.will_echo {
                 echoes.expect(list, name, self.end, now);
+                self.place.iter_mut().for_each(|place| place.linger(now));
             } else if copies.suspects == Suspects::Unread
                 && commits.range((name, 0)..=(name, u64::MAX)).next().is_none()
             {

@@ -23,12 +23,17 @@ pub struct Server {
 
 impl Server {
     pub fn start(folder: &Path, flags: &[&str]) -> Server {
+        Server::listening_on("localhost:0", folder, flags)
+    }
+
+    pub fn listening_on(address: &str, folder: &Path, flags: &[&str]) -> Server {
         let mut command = Command::new(BINARY);
-        command.current_dir(folder).args(["serve", "--listen", "localhost:0"]).args(flags);
+        command.current_dir(folder).args(["serve", "--listen", address]).args(flags);
         let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
         let line =
             BufReader::new(process.stdout.take().unwrap()).lines().next().expect("it has ended").unwrap();
-        Server { process, address: line.strip_prefix("Quorate is ready at ").unwrap().into() }
+        let address = line.strip_prefix("Quorate is ready at ").unwrap().split(',').next().unwrap();
+        Server { process, address: address.replace("0.0.0.0", "127.0.0.1") }
     }
 
     fn client(&self) -> Client {

@@ -43,6 +43,28 @@ async fn a_single_node_refuses_only_the_commits_that_may_be_copies() {
     }
 }
 
+/// Bug 135.
+#[tokio::test]
+async fn a_copy_from_another_machine_does_not_apply_after_a_power_cut() {
+    let (folder, flags) = (TempDir::new().unwrap(), ["--insecure"]);
+    let server = Server::listening_on("0.0.0.0:0", folder.path(), &flags);
+    let relay = Relay::to(&server.address).await;
+    let program = Program::new(&relay.endpoint, GO);
+    for tally in [10, 11] {
+        program.count(tally).await.unwrap();
+    }
+    relay.pass_answers(false);
+    let _unanswered = program.commit(vec![increment(1)]);
+    eventually("it has applied", async || Client::new(&server.address).count(1).await.unwrap() == 1).await;
+    drop(server);
+    std::fs::remove_file(folder.path().join("quorate-data/commits.list")).unwrap();
+    let server = Server::listening_on("0.0.0.0:0", folder.path(), &flags);
+    relay.cut().await;
+    let program = Program::new(&server.address, GO);
+    assert_taken_for_a_copy(program.count(1).await);
+    program.count(10).await.unwrap();
+}
+
 #[tokio::test]
 async fn a_single_node_starts_although_a_power_cut_has_damaged_its_list() {
     let folder = TempDir::new().unwrap();
