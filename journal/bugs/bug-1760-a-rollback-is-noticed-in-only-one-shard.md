@@ -20,3 +20,5 @@ The simulator's hosts pass no proof on, so only the real nodes are tested.
 
 **The test.** `a_rollback_that_shows_in_one_shard_stops_them_all`. Without the fix it finds one of four shards lost.
 `known_issue_1760_no_shard_recovers_before_the_proof_of_a_rollback_arrives` shows what remains, with the only peer that has the proof away. It is expected to fail.
+
+**Why that has no fix.** While that peer is away, every disk and every message is as it would be had the three machines merely lost power before the write. That cluster must recover by itself. To wait for every peer would let one dark node keep all rebooted nodes out, and only a record outside the three disks, which is `durable_counter_dir`, tells the two cases apart.

@@ -23,3 +23,15 @@ We looked at two more ways, and built neither. The port could read the deferred 
 - A gateway and `quorate serve` write the notes that they remember to their commit list, up to 8 MiB a minute. The test is `a_note_outlasts_a_crash_of_a_port_that_has_a_commit_list`.
 
 The further key does not suit the others. ndb looks each deferred key up among its own, and Ruby, PHP and the bare API show the keys to their programs. Python's library on a plain channel cannot be told from its generated client, which does too. For those, a lookup that continues at another port is still unchecked. The test that is expected to fail now has Ruby's header.
+
+## Why the rest has no narrow fix
+
+A sequel from ndb, Ruby, PHP or the bare API is a list of keys. A new lookup of that list has the same bytes, and must show the present. A port that has no note must therefore answer both alike, and only the first reply can make them differ. We went through what that reply can vary.
+
+| What it varies | Why that fails |
+|---|---|
+| A further key, or one key twice | ndb fails on a key that it has not asked for, and completes a future twice for a repeated one. The others show the keys to their programs |
+| The order of the keys, by a hash that every port can check | It marks a sequel, which a port without its note could refuse. But one in *n*! of all new lookups of *n* keys has that order, and would be refused at every try. So it needs over a dozen deferred keys, and the lookups in question often have one. ndb also merges them with its other gets |
+| Deferring nothing | The gRPC clients of Python and ndb take no reply of over 4 MiB |
+
+What is left is to refuse every such lookup of several groups, although nearly all are right.

@@ -21,3 +21,5 @@ The times in between cannot be restored. `status` and `verify` list them, and a 
 
 **What is left** (`known_issue_5344_entries_on_a_node_that_stays_silent_are_awaited`). Any wait has to end. The backup has one end for all groups, so while it waits for one group's past, a disaster would lose everybody's latest writes. The 5 minutes are also what a gap that cannot be avoided now takes, while any node is down.
 Filling a gap afterwards needs increments that are out of order. Saving over 128 MB in several pieces needs a digest at the end of each, and no replica has those of a history that it has not executed. Both are new formats of backups.
+
+**Why the wait has not been made endless.** The keeper cannot tell a node that will return from one that is gone. If it waits for one that is gone, nothing more is backed up until an operator retires that node, in a cluster that has just lost disks. A gap costs the times within it, and no write that the cluster has, since the group's next copy has them all. A backup that stands still puts every later write at risk.

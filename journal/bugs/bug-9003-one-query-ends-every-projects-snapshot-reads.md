@@ -12,4 +12,4 @@
 
 **The cost.** Each such project's record takes up to a few megabytes.
 
-**What is left.** The query's own project is still refused, and a gateway's record does not tell projects apart.
+**What is left.** The query's own project is still refused, and a gateway's record does not tell projects apart. `known_issue_9003_a_read_of_all_groups_bounds_no_lag_of_a_group_that_it_has_shown_unchanged` shows the first.

@@ -1,6 +1,6 @@
 # Bug 9504: no index helps a narrow range with an order by another property
 
-**It is open,** and no fix has been tried. It has no test yet.
+**It is open,** and no fix has been tried. Its test is `known_issue_9504_an_index_helps_a_narrow_range_with_an_order_by_another_property`.
 
 **Found by** an independent trial that followed the manual.
 

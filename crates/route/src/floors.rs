@@ -313,6 +313,16 @@ mod tests {
         assert!(projects.into_iter().all(is_bounded));
     }
 
+    #[test]
+    #[should_panic(expected = "known issue 9003:")]
+    fn known_issue_9003_a_read_of_all_groups_bounds_no_lag_of_a_group_that_it_has_shown_unchanged() {
+        let (floors, me) = (Floors::new(node(0, 0)), node(0, 0));
+        floors.raise(group(0), Slot(7), me, at(10));
+        floors.note_all_shown(MAIL, &[Shard(0)], node(1, 0), at(20));
+        let (_, lag) = floors.get(MAIL, group(0), me, at(30));
+        assert_eq!(lag, None, "known issue 9003: only a majority can show that this replica has caught up");
+    }
+
     /// Bug 827.
     #[test]
     fn a_forgotten_floor_bounds_the_lag_of_every_replica_that_could_be_behind_it() {

@@ -289,3 +289,23 @@ fn a_flipped_bit_in_the_definition_of_an_index_shows_although_no_row_of_it_chang
     applied.changes.insert(HEAD_ROW.to_vec(), Some(head.into()));
     assert!(!applied.is_intact(&replica.rows).unwrap());
 }
+
+#[test]
+#[should_panic(expected = "known issue 9504:")]
+fn known_issue_9504_an_index_helps_a_narrow_range_with_an_order_by_another_property() {
+    let mut replica = Replica::with(
+        "indexes: [{kind: Message, properties: [{name: words}]}, \
+         {kind: Message, properties: [{name: time, direction: desc}, {name: words}]}]",
+    );
+    replica.write((1..=2000).map(|n| {
+        let words = array(["alpha", if n % 500 == 0 { "zebra" } else { "beta" }].map(text));
+        upsert(&format!("User/ada/Message/{n}"), &[("time", int(n)), ("words", words)])
+    }));
+    while replica.upkeep(None) {}
+    let work = |order| {
+        let rare = query("User/ada", "Message", vec![filter("words", Op::GreaterThan, text("z"))], order);
+        assert_eq!(replica.results(&rare).len(), 4);
+        replica.read(&listing(&rare)).work
+    };
+    assert!(work(&["-time"]) < 10 * work(&[]), "known issue 9504: it reads the whole group");
+}

@@ -1,14 +1,17 @@
 //! A node checks a gateway's steps as it does a client's calls, so a faulty gateway can harm only its own project.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
+use quorate_call::prepare::NOTE_FIELD;
 use quorate_call::wire::{self, Head, Preface, Reply, Request};
 use quorate_call::{Library, Method, Order};
-use quorate_entity::pb;
 use quorate_entity::pb::commit_request::TransactionSelector;
+use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
+use quorate_entity::{Period, group_of, pb, put_bytes};
 use quorate_lab::{Fault, NodeInfo};
 use quorate_protocol::{NodeId, Partition, ReadStamp, RegionId};
 use quorate_transport::frame::Connection;
@@ -145,4 +148,35 @@ async fn a_node_takes_no_step_that_is_late_or_early_or_that_names_another_group(
         assert_eq!(commit(terms, step(None, "mailbox"), 4).await, (Code::Ok, Fate::Committed));
     }
     assert_eq!(client.get(None, "mailbox").await.unwrap(), 1);
+}
+
+/// A gateway of `8ca22a63` passes on the note that Go's keys have carried, and does not say that they have.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue 10906:")]
+async fn known_issue_10906_a_crossed_snapshot_lookup_is_answered_through_an_old_gateway() {
+    let running = Running::start(|_| {}).await;
+    let (client, mut connection) = (Client::plain(&running.nodes[0]), connect(&running.nodes[0]).await);
+    let transfer = async || client.commit(Some(&client.begin().await?), &[add("a", -1), add("b", 1)]).await;
+    patiently(&transfer).await.unwrap();
+    let shown = patiently(async || client.lookup(vec![key("a")]).await).await.unwrap().found.remove(0);
+    patiently(&transfer).await.unwrap();
+    patiently(async || client.lookup(vec![key("a"), key("b")]).await).await.unwrap();
+
+    let (group, from) = (group_of(&shown.entity.unwrap().key.unwrap()).unwrap(), shown.version as u64);
+    let note = postcard::to_stdvec(&BTreeMap::from([(group, Period { from, until: from + 1 })])).unwrap();
+    let eventual = ConsistencyType::ReadConsistency(ReadConsistency::Eventual.into());
+    let read_options = Some(pb::ReadOptions { consistency_type: Some(eventual) });
+    let mut request = pb::LookupRequest { read_options, ..lookup(&["b"], None) }.encode_to_vec();
+    put_bytes(&mut request, NOTE_FIELD, &[&note]);
+    let call = Request::Call {
+        traced: None,
+        needs: None,
+        origin: None,
+        stamps: Default::default(),
+        order: Cow::Owned(Order::plain(Method::Lookup, Library::Go, request.into())),
+        expires: uptime() + Duration::from_secs(4),
+    };
+    connection.send(&(Head::of(2), call)).await.unwrap();
+    let (2u64, Reply::Answer(answer)) = connection.inbox.next().await.unwrap() else { panic!("no answer") };
+    assert!(answer.result.is_ok(), "known issue 10906: the note passes for a guess");
 }
