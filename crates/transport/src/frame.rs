@@ -34,7 +34,8 @@ const MAX_FRAME_WEIGHT: usize = MAX_BACKLOG / 4;
 /// A buffer that a burst has grown past this is given back.
 const KEPT_BUFFER: usize = 256 << 10;
 const READ_SIZE: usize = 32 << 10;
-const BYTES_PER_TURN: usize = 128 << 10;
+/// A reader that shares its thread lets other tasks run after so many bytes.
+pub const BYTES_PER_TURN: usize = 128 << 10;
 /// So many bytes fill packets by themselves, and wait for no beat.
 const FULL_WRITE: usize = 32 << 10;
 
@@ -208,8 +209,13 @@ impl Inbox {
 
     /// The value in that frame, decoded where it lies.
     pub fn pop_decoded<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
+        self.pop_with(decode)
+    }
+
+    /// What `read` makes of that frame where it lies.
+    pub fn pop_with<T>(&mut self, read: impl FnOnce(&[u8]) -> io::Result<T>) -> io::Result<Option<T>> {
         let Some(length) = self.checked_length()? else { return Ok(None) };
-        let value = decode(&self.buffer[HEADER..HEADER + length]).map(Some);
+        let value = read(&self.buffer[HEADER..HEADER + length]).map(Some);
         self.buffer.advance(HEADER + length);
         value
     }
@@ -333,15 +339,12 @@ impl Outbox {
 
     /// The same, with buffers that keep at most so many bytes between writes.
     pub async fn pump_keeping(&self, mut writer: Writer, kept: usize) -> io::Result<()> {
-        let (mut writing, mut next_beat) = (Frames::default(), None);
+        let (mut writing, mut next_beat, mut is_busy) = (Frames::default(), None, false);
         loop {
+            // While every beat has frames, only the beat wakes it, and not also the first of them.
+            is_busy = is_busy && self.wait_for(next_beat).await && self.queue.lock().is_due;
             self.ready.notified().await;
-            if let Some(beat) = next_beat.filter(|&beat| Instant::now() < beat) {
-                let filled = self.filled.notified();
-                if self.queue.lock().bytes.len() < FULL_WRITE {
-                    _ = timeout_at(beat, filled).await;
-                }
-            }
+            is_busy |= self.wait_for(next_beat).await;
             {
                 let queue = &mut *self.queue.lock();
                 writing.beat = queue.beat;
@@ -358,6 +361,16 @@ impl Outbox {
             writing.bytes.clear();
             writing.bytes.shrink_to(kept);
         }
+    }
+
+    /// Waits for a beat, or until a [`FULL_WRITE`] has gathered. Returns whether that beat was still to come.
+    async fn wait_for(&self, beat: Option<Instant>) -> bool {
+        let Some(beat) = beat.filter(|&beat| Instant::now() < beat) else { return false };
+        let filled = self.filled.notified();
+        if self.queue.lock().bytes.len() < FULL_WRITE {
+            _ = timeout_at(beat, filled).await;
+        }
+        true
     }
 }
 

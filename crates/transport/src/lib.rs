@@ -18,6 +18,7 @@ pub mod handshake;
 pub mod identity;
 mod listen;
 mod options;
+pub mod parcels;
 pub mod peers;
 mod pem;
 mod readings;

@@ -14,6 +14,7 @@ use tokio::sync::{Notify, watch};
 
 use super::frame::{Outbox, encode};
 use crate::bulk::OnTheirWay;
+use crate::parcels::Parcels;
 use crate::redundancy::{COPY_EVERY, Excerpt, Merge, Recent};
 
 /// How many connections a link has for large messages. One connection carries only 4 MiB in each round trip, which is
@@ -56,6 +57,13 @@ pub enum Frame {
 }
 
 impl Frame {
+    /// The partition of the [`Frame::Message`] that begins with these bytes, if one does.
+    pub fn partition_in(beginning: &[u8]) -> Option<Partition> {
+        const MESSAGE_VARIANT: u32 = 0;
+        let ((variant, partition), _) = postcard::take_from_bytes::<(u32, Partition)>(beginning).ok()?;
+        (variant == MESSAGE_VARIANT).then_some(partition)
+    }
+
     /// The serial number of the [`Frame::Bulk`] that begins with these bytes, if one does.
     pub fn serial_in(beginning: &[u8]) -> Option<u64> {
         const BULK_VARIANT: u32 = 3;
@@ -108,6 +116,10 @@ pub struct Session {
     sending: Mutex<Sending>,
     /// Notified when its carrier has ended, so that messages may have been lost.
     pub stranded: Notify,
+    /// The stream's messages that another thread has read.
+    pub parcels: Parcels,
+    /// Whether its ordered connection has carried a partition of another worker since the link was last inspected.
+    pub serves_others: AtomicBool,
     /// Puts the stream's messages and their copies in order.
     pub merge: Mutex<Merge>,
     /// Whether the stream has brought anything since the link was last inspected.
@@ -130,6 +142,7 @@ pub struct Session {
 struct Sending {
     recent: Recent,
     carrier: Option<Arc<Session>>,
+    bytes: usize,
 }
 
 impl Session {
@@ -144,6 +157,8 @@ impl Session {
             copying: watch::Sender::new(false),
             sending: Mutex::default(),
             stranded: Notify::new(),
+            parcels: Parcels::default(),
+            serves_others: false.into(),
             merge: Mutex::new(Merge::default()),
             heard: true.into(),
             heard_in_bulk: Default::default(),
@@ -162,13 +177,19 @@ impl Session {
         if is_urgent {
             self.spoke.store(true, Relaxed);
         }
-        let Sending { recent, carrier } = &mut *self.sending.lock();
+        let Sending { recent, carrier, bytes } = &mut *self.sending.lock();
         recent.note(message);
+        *bytes += encoded.bytes.len();
         carrier
             .as_deref()
             .unwrap_or(self)
             .stream
             .add(is_urgent, |bytes| bytes.extend_from_slice(&encoded.bytes));
+    }
+
+    /// How many bytes the stream has sent since the last call.
+    pub fn take_bytes_sent(&self) -> usize {
+        std::mem::take(&mut self.sending.lock().bytes)
     }
 
     /// The session that this one's stream rides on.
@@ -178,7 +199,7 @@ impl Session {
 
     /// Has the stream, which is that partition's, go on over a carrier's connection, or else its own.
     pub fn board(&self, partition: Partition, next: Option<Arc<Session>>) {
-        let Sending { recent, carrier } = &mut *self.sending.lock();
+        let Sending { recent, carrier, .. } = &mut *self.sending.lock();
         let [old, new] = [&*carrier, &next].map(|it| &it.as_deref().unwrap_or(self).stream);
         if !std::ptr::eq(old, new) {
             old.send(&Frame::Alight(partition));
@@ -212,9 +233,9 @@ impl Session {
         }
     }
 
-    /// The bytes that wait to be sent, on all its connections.
+    /// The bytes that wait to be sent on all its connections, or to be unpacked.
     pub fn backlog(&self) -> usize {
-        self.bulk.iter().chain([&self.stream]).map(Outbox::backlog).sum()
+        self.bulk.iter().chain([&self.stream]).map(Outbox::backlog).sum::<usize>() + self.parcels.backlog()
     }
 
     /// Whether the peer has fallen so far behind on any connection that the session must end.

@@ -3,20 +3,23 @@
 //! Either end may dial, and many attempts may be under way at once, so that none waits behind a
 //! dead one. The end with the lower region number picks the connection that becomes the session.
 //!
-//! Partitions that are on one worker at both ends send their streams over one connection, which is the lowest one's. The tasks
-//! here move with their partition.
+//! The streams to one peer share connections (`carriers`). The tasks here move with their partition, except that those of a
+//! connection which serves several workers run on the `relay`.
 
+mod carriers;
 mod link;
 mod listen;
+mod relay;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use futures_util::future::abortable;
+use futures_util::future::{BoxFuture, abortable};
 use parking_lot::{Mutex, MutexGuard};
 use quorate_protocol::{NodeId, Partition};
 use quorate_transport::Attempts;
@@ -25,8 +28,8 @@ use quorate_transport::handshake::Purpose;
 use quorate_transport::session::{BULK_CONNECTIONS, Frame, Session};
 use tokio::time::{sleep, timeout};
 
-use self::link::{DEAD_AFTER, DOUBTFUL_AFTER, INSPECT_EVERY, Link, REPLACEABLE_AFTER};
-use self::listen::listen;
+use self::link::{DEAD_AFTER, INSPECT_EVERY, Link, REPLACEABLE_AFTER};
+use self::listen::{listen, unpack};
 use crate::shared::Shared;
 use crate::{Driver, PerWorker, Worker};
 
@@ -79,7 +82,7 @@ impl Links {
         let mut live = self.live();
         live.retain(|peer, link| {
             link.decide_on_copies(self.shared.options.copies, are_full);
-            link.session.stream.set_beat(crate::batch_window::beat());
+            link.tend_sharing(crate::batch_window::beat(), self.shared.active_workers.load(Relaxed));
             self.report_large_messages(&link.session);
             let end = if halted {
                 Some("this node's disk failed")
@@ -99,22 +102,6 @@ impl Links {
             let dial = self.clone().dial(peer, attempts.entry(peer).or_default().clone());
             self.shared.owners.spawn(self.partition, dial.boxed());
         }
-    }
-
-    /// Puts a link's stream on the lowest partition's link that joins the same two workers.
-    fn choose_carrier(&self, link: &Link) {
-        let (session, mut carrier) = (&link.session, None);
-        for live in &self.shared.links[..self.partition.index()] {
-            let mut live = live.lock();
-            let Some(other) = live.get_mut(&session.peer) else { continue };
-            if carrier.is_none() && link.ends().is_some_and(|ends| other.ends() == Some(ends)) {
-                other.passengers.insert(self.partition, Arc::downgrade(session));
-                carrier = Some(other.session.clone());
-            } else if other.silent_for < DOUBTFUL_AFTER {
-                other.passengers.remove(&self.partition);
-            }
-        }
-        session.board(self.partition, carrier);
     }
 
     /// Tells the protocol of the large messages that are on their way, so that it does not take them for lost.
@@ -183,9 +170,11 @@ impl Links {
         tracing::info!(peer = self.shared.directory.name(peer), partition = self.partition.0, "link up");
 
         let mut link = Link::new(session, connection.socket.take());
-        let session = link.session.clone();
+        let (links, session) = (self.clone(), link.session.clone());
         self.spawn(&mut link, async move {
             tokio::select! {
+                biased;
+                result = unpack(&links, &session) => result,
                 () = session.copy_stream() => Ok(()),
                 () = session.stranded.notified() => Err(io::Error::other("the link that carried it has ended")),
             }
@@ -233,26 +222,44 @@ impl Links {
         let Connection { mut inbox, writer, .. } = connection;
         inbox.allow_messages();
         let session = link.session.clone();
-        self.spawn(link, listen(self.clone(), session.clone(), inbox, bulk));
-        self.spawn(link, async move {
+        let listening = self.tie(link, listen(self.clone(), session.clone(), inbox, bulk));
+        let pumping = self.tie(link, async move {
             let outbox: &Outbox = bulk.map_or(&session.stream, |index| &session.bulk[index]);
             outbox.pump(writer).await
         });
+        for task in [listening, pumping] {
+            match bulk {
+                Some(_) => self.shared.owners.spawn(self.partition, task),
+                None => self.clone().spawn_relayable(link.sharing.is_relayed.subscribe(), task),
+            }
+        }
     }
 
-    /// If the task fails, the whole session ends, since a link may lose nothing.
     fn spawn(self: &Arc<Self>, link: &mut Link, task: impl Future<Output = io::Result<()>> + Send + 'static) {
+        self.shared.owners.spawn(self.partition, self.tie(link, task));
+    }
+
+    /// Makes a task end with its link. If it fails, the whole session ends, since a link may lose nothing.
+    fn tie(
+        self: &Arc<Self>,
+        link: &mut Link,
+        task: impl Future<Output = io::Result<()>> + Send + 'static,
+    ) -> BoxFuture<'static, ()> {
         let (links, session) = (self.clone(), link.session.clone());
         let (task, handle) = abortable(async move {
             let Err(error) = task.await else { return };
-            let mut live = links.live();
-            if let Some(link) = live.get(&session.peer).filter(|link| Arc::ptr_eq(&link.session, &session)) {
-                links.close(link, &error.to_string());
-                live.remove(&session.peer);
-            }
+            links.shared.owners.clone().run(links.partition, move |_, _| links.end(&session, &error));
         });
         link.tasks.push(handle);
-        self.shared.owners.spawn(self.partition, task.map(drop).boxed());
+        task.map(drop).boxed()
+    }
+
+    fn end(&self, session: &Arc<Session>, error: &io::Error) {
+        let mut live = self.live();
+        if let Some(link) = live.get(&session.peer).filter(|link| Arc::ptr_eq(&link.session, session)) {
+            self.close(link, &error.to_string());
+            live.remove(&session.peer);
+        }
     }
 
     fn close(&self, link: &Link, why: &str) {

@@ -1,16 +1,16 @@
 //! One link that is up, and the inspection that keeps it alive or ends it.
 
-use std::collections::BTreeMap;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use futures_util::future::AbortHandle;
-use quorate_protocol::Partition;
 use quorate_transport::redundancy::Losses;
 use quorate_transport::session::{BULK_CONNECTIONS, Frame, Session};
 use quorate_transport::{Copies, read_path};
+
+use super::carriers::Sharing;
 
 /// How often the links are inspected. Silence is counted in inspections and not in time, so that this node's own
 /// pause is not held against a peer.
@@ -24,7 +24,9 @@ pub(super) const REPLACEABLE_AFTER: u32 = 5;
 pub(super) const DEAD_AFTER: u32 = 15;
 /// A router can drop one flow and carry the others, so bulk connections are kept alive too, and that of a stream which rides on
 /// another, once in so many inspections.
-const BULK_KEEP_ALIVE_EVERY: u32 = 10;
+const BULK_KEEP_ALIVE_EVERY: u32 = 20;
+/// When one of them has been silent for so many, the link shares no connection.
+const BULK_DOUBTFUL_AFTER: u32 = 35;
 /// The link is closed when one of them has been silent for so many. Any byte counts, so a thin link is not taken for dark.
 const BULK_DEAD_AFTER: u32 = 50;
 
@@ -36,13 +38,13 @@ pub struct Link {
     pub(super) silent_for: u32,
     bulk_silent_for: [u32; BULK_CONNECTIONS],
     inspections: u32,
+    inspected: Instant,
     /// What the last keep-alive has said: whether the link is wanted, and which worker has it.
     told: Option<(bool, usize)>,
     unwanted_for: u32,
     /// The message that the stream is waiting for, and for how long it has.
     gap: Option<(u64, u32)>,
-    /// The sessions that ride on this one.
-    pub(super) passengers: BTreeMap<Partition, Weak<Session>>,
+    pub(super) sharing: Sharing,
     /// The stream's socket, whose losses decide whether copies are sent.
     pub(super) socket: Option<OwnedFd>,
     losses: Losses,
@@ -51,7 +53,6 @@ pub struct Link {
 impl Drop for Link {
     fn drop(&mut self) {
         self.tasks.iter().for_each(AbortHandle::abort);
-        self.passengers.values().filter_map(Weak::upgrade).for_each(|session| session.stranded.notify_one());
     }
 }
 
@@ -64,10 +65,11 @@ impl Link {
             silent_for: 0,
             bulk_silent_for: [0; BULK_CONNECTIONS],
             inspections: 0,
+            inspected: Instant::now(),
             told: None,
             unwanted_for: 0,
             gap: None,
-            passengers: BTreeMap::new(),
+            sharing: Sharing::default(),
             socket,
             losses: Losses::default(),
         }
@@ -77,11 +79,16 @@ impl Link {
         self.silent_for >= REPLACEABLE_AFTER && !self.session.heard.load(Relaxed)
     }
 
-    /// The workers at its two ends, if it is fit to share a connection.
+    /// The workers at its two ends, if it is fit to share a connection. A link whose worker is stuck at either end will be
+    /// closed, and must have lost its passengers by then.
     pub(super) fn ends(&self) -> Option<[usize; 2]> {
         let (is_wanted, ours) = self.told?;
-        let is_fit =
-            is_wanted && self.session.wanted_by_peer.load(Relaxed) && self.silent_for < DOUBTFUL_AFTER;
+        let is_tended = self.inspected.elapsed() < INSPECT_EVERY * BULK_DOUBTFUL_AFTER
+            && self.bulk_silent_for.iter().all(|&silent_for| silent_for < BULK_DOUBTFUL_AFTER);
+        let is_fit = is_wanted
+            && self.session.wanted_by_peer.load(Relaxed)
+            && self.silent_for < DOUBTFUL_AFTER
+            && is_tended;
         self.session.peers_worker.lock().filter(|_| is_fit).map(|theirs| [ours, theirs])
     }
 
@@ -107,7 +114,7 @@ impl Link {
             if wanted || session.wanted_by_peer.load(Relaxed) { 0 } else { self.unwanted_for + 1 };
         let lasted = |gap| self.gap.filter(|&(old, _)| old == gap).map_or(0, |(_, lasted)| lasted + 1);
         self.gap = session.merge.lock().gap().map(|gap| (gap, lasted(gap)));
-        self.inspections = self.inspections.wrapping_add(1);
+        (self.inspections, self.inspected) = (self.inspections.wrapping_add(1), Instant::now());
         let is_time_for_all = self.inspections.is_multiple_of(BULK_KEEP_ALIVE_EVERY);
         let has_news = self.told.replace((wanted, worker)) != Some((wanted, worker));
         if !session.spoke.swap(false, Relaxed) || has_news || is_time_for_all {
@@ -140,7 +147,6 @@ impl Link {
 
 #[cfg(test)]
 mod tests {
-    use futures_util::FutureExt;
     use quorate_protocol::{Message, NodeId, RegionId};
 
     use super::*;
@@ -164,15 +170,6 @@ mod tests {
         let message = Message::FetchReply { fetched: Vec::new(), background: false };
         link.session.merge.lock().add_original(1, message);
         assert!(end_of(&mut link).is_some_and(|why| why.contains("lost")));
-    }
-
-    #[test]
-    fn a_carrier_that_ends_strands_its_passengers() {
-        let (mut carrier, passenger) = (link(), link());
-        carrier.passengers.insert(Partition(1), Arc::downgrade(&passenger.session));
-        assert!(passenger.session.stranded.notified().now_or_never().is_none());
-        drop(carrier);
-        assert!(passenger.session.stranded.notified().now_or_never().is_some());
     }
 
     #[test]
