@@ -76,6 +76,23 @@ async fn partitions_that_keep_moving_lose_no_write_no_snapshot_and_no_link() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn workers_that_share_one_connection_to_each_peer_lose_no_write() {
+    let settings = ["workers", "min_workers"].map(|name| format!("{name}={PARTITIONS}"));
+    let rig =
+        Rig::start_with(|options| (options.settings, options.shards) = (settings.into(), Some(12))).await;
+    let mut load = Load::start(&rig).await;
+    let has_relay = |node: &NodeInfo| {
+        let mut threads = fs::read_dir(format!("/proc/{}/task", node.pid.unwrap())).unwrap().flatten();
+        threads.any(|it| fs::read_to_string(it.path().join("comm")).is_ok_and(|it| it == "quorate-relay\n"))
+    };
+    eventually("every node has a trunk", async || rig.nodes.iter().all(has_relay)).await;
+    load.progress_in(&Region::ALL).await;
+    kill(&rig, Region::UsWest).await;
+    load.progress_in(&[Region::UsEast, Region::EuEast]).await;
+    ends_whole(&rig, load).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_light_load_takes_one_worker_and_trouble_takes_all() {
     let rig = Rig::with_few_shards().await;
     let has_active = async |count| metric(rig.node(Region::UsEast), "quorate_active_workers ").await == count;

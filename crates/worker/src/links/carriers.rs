@@ -121,3 +121,6 @@ impl Links {
         choice.board();
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,8 +1,8 @@
 //! One link that is up, and the inspection that keeps it alive or ends it.
 
 use std::os::fd::OwnedFd;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures_util::future::AbortHandle;

@@ -38,7 +38,10 @@ impl Stream {
 }
 
 fn deliver(links: &Links, partition: Partition, session: Arc<Session>) {
-    links.shared.owners.run(partition, move |_, driver| driver.receive(&session, session.merge.lock().drain()));
+    links
+        .shared
+        .owners
+        .run(partition, move |_, driver| driver.receive(&session, session.merge.lock().drain()));
 }
 
 fn accept(peer: NodeId, mut message: Message) -> io::Result<Message> {
