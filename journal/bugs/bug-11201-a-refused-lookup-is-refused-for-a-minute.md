@@ -10,4 +10,6 @@
 
 **Left to try.** Forget the finished lookups whenever a new one begins. But if such a lookup's request does come again, it would use up the new note, and the new lookup could show half of a transaction. The refusal was kept for that reason.
 
+Two more ways were weighed, and not built. A receipt for the finished lookup's answer would show that its request cannot come again, but a cluster's node follows no answers, and nor does a plain read. Or the port could answer the retry with the deferred group first, and so defer other keys, which needs a new manner of lookup at the nodes.
+
 **The test** is `known_issue_11201_a_refusal_after_a_finished_lookup_drops_its_note`.

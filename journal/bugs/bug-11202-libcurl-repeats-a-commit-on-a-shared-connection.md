@@ -16,4 +16,4 @@
 
 **The test** is `libcurl_commits_at_a_node_only_over_http_1_whatever_it_is_called`. It imitates that frame. The real library was run by the script that found the bug, in both versions, with its own name and with another.
 
-**The cost.** Such a commit takes two handshakes, unless its program asks for HTTP/1.1. A libcurl that opens with other settings, or that carries gRPC, is an unknown library as in bug 135.
+**The cost.** Version 7.88.1 cannot use a connection of HTTP/2 without TLS twice, so it fails its second request there, as it does at `8ca22a63`. Such a commit takes two handshakes, unless its program asks for HTTP/1.1. A libcurl that opens with other settings, or that carries gRPC, is an unknown library as in bug 135.

@@ -54,3 +54,5 @@ A notice lapses after 30 s of running time, so a map that can no longer be writt
 In a cluster with several nodes in each region, a set of nodes that spans a majority of the regions can be cut off from all the rest. It must go on taking writes for its shards, and cannot know of a rise.
 
 **Neither has a test.** The first is a race between one commit and the rise, and no fault holds a commit between its stamp and its proposal. The second needs a cut between nodes of one region, and the demo cuts only between regions.
+
+**The second answer to such a commit** could be made to name the stored time, but only by putting the stamp's offset in each outcome. That changes what applying an entry stores, and has not been built.

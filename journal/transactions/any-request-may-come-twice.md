@@ -42,4 +42,4 @@ Four callers of Go's client made plain puts at a durable `serve` for 3 s, on thr
 
 ## What is left
 
-The list is not synced, so a power cut loses it. A cluster's node still takes the copy of an unknown library that repeats on a new connection.
+The list is not synced, so a power cut loses it. [A table of its own](../bugs/bug-135-one-put-delivers-a-message-twice.md#a-power-cut-of-quorate-serve) has since made up for that. A cluster's node still takes the copy of an unknown library that repeats on a new connection.

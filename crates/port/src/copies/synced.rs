@@ -55,7 +55,8 @@ impl SyncedNames {
         let mut bytes = Vec::new();
         if file.read_to_end(&mut bytes)? == 0 {
             bytes = [FREE; FIRST_PLACES].concat();
-            file.write_all_at(&bytes, 0)?;
+            // A node must start on a full disk too. The file then grows with its first commits.
+            _ = file.write_all_at(&bytes, 0);
             path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())?;
         }
         let table = bytes.as_chunks().0;
