@@ -41,6 +41,8 @@ pub(crate) struct Backlog {
     /// many seconds until they are stranded.
     pub in_vain: BTreeSet<GroupId>,
     pub fetched_bytes: u64,
+    /// How many groups the last stock had.
+    pub last_stock: Option<usize>,
     /// Whether this host had nothing to catch up on, when that was last reviewed.
     pub is_level: bool,
     /// Whether a replica in good standing awaits its summaries, or has marks that are being worked off.

@@ -27,6 +27,7 @@ pub(crate) struct Env {
     pub links: Links,
     pub writer: Writer,
     pub jobs: Jobs,
+    pub scans: crate::scans::Scans,
     pub backlog: Backlog,
     pub disputes: Disputes,
     pub contention: Contention,
@@ -47,6 +48,8 @@ pub(crate) struct Env {
     pub unapplied_shares: UnappliedShares,
     /// What [`Host::set_date`](crate::Host::set_date) was last told, and when.
     pub date: Option<(u64, Instant)>,
+    /// What [`Host::set_version`](crate::Host::set_version) was last told.
+    pub version: u32,
     /// No replica here has a lower floor, and none will after a restart (`host/pushed_floors.rs`).
     pub pushed_floor: u64,
 }

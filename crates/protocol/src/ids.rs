@@ -113,7 +113,7 @@ pub struct Incarnation {
 
 /// A hash of the incarnations in a [`Table`](crate::Table). The default is that of a cluster that has just been created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Roster(u32);
+pub struct Roster(pub(crate) u32);
 
 impl Roster {
     pub(crate) fn of(table: &Table) -> Roster {

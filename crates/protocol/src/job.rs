@@ -9,12 +9,12 @@ use crate::context::Env;
 use crate::divergence::Purpose;
 use crate::fetch_reply::answer_fetch;
 use crate::group::Compared;
-use crate::listing::{drop_known, list};
+use crate::listing::{Scan, Scanned, drop_known};
 use crate::rules::Rule;
 use crate::{
     AcceptorState, Advance, Advanced, Basis, Digest, Disk, Effort, Entry, FetchItem, Fetched, Forecast,
-    GroupId, Head, History, Instant, Items, ListGroups, Need, NodeId, Outlook, Page, Provenance, Recheck,
-    Shard, ShardMessage, Slot, SlotDigest, Stored, Tenant, TxnId, Undo,
+    GroupId, Head, History, Instant, Items, Need, NodeId, Outlook, Page, Provenance, Recheck,
+    Shard, Slot, SlotDigest, Stored, Tenant, TxnId, Undo,
 };
 
 /// A reply to a fetch, or a page of a list of groups, ends with the item that takes it past this many bytes.
@@ -103,12 +103,7 @@ pub(crate) enum Work {
         background: bool,
         max_bytes: usize,
     },
-    ListGroups {
-        peer: NodeId,
-        shard: Shard,
-        request: ListGroups,
-        last: GroupId,
-    },
+    Scan(Scan),
     /// Drops from a peer's listing whatever this disk already has.
     DropKnown {
         shard: Shard,
@@ -152,12 +147,7 @@ pub(crate) enum Finished {
         needs: Vec<(Need, Slot)>,
         background: bool,
     },
-    GroupsListed {
-        peer: NodeId,
-        shard: Shard,
-        life: u64,
-        listing: ShardMessage,
-    },
+    Scanned(Shard, Vec<Scanned>),
     KnownDropped {
         shard: Shard,
         token: u64,
@@ -351,7 +341,7 @@ impl Job {
             Work::Apply { .. } | Work::Forecast(_) | Work::Recheck(_) => false,
             Work::Replace { .. } | Work::Compare(_) | Work::ReadHistory { .. } => true,
             Work::Prove { .. } | Work::Examine(_) | Work::Outline { .. } | Work::Complete { .. } => true,
-            Work::ApplyInBulk(_) | Work::ListGroups { .. } | Work::DropKnown { .. } => true,
+            Work::ApplyInBulk(_) | Work::Scan(_) | Work::DropKnown { .. } => true,
         }
     }
 
@@ -520,12 +510,7 @@ impl Job {
                     background,
                 }
             }
-            Work::ListGroups { peer, shard, request, last } => Finished::GroupsListed {
-                peer,
-                shard,
-                life: request.life,
-                listing: list(disk, request, last)?,
-            },
+            Work::Scan(scan) => Finished::Scanned(scan.shard, scan.run(disk)?),
             Work::DropKnown { shard, token, items } => {
                 Finished::KnownDropped { shard, token, items: drop_known(disk, items)? }
             }

@@ -145,6 +145,8 @@ pub enum ShardMessage {
         sent: Instant,
         allowance: Option<crate::Allowance>,
     },
+    /// The same as `ListGroups`, but the page may leave out what the sketch shows the sender to have. It is sent from version 15.
+    ListDifferences(ListGroups, Box<crate::Sketch>),
 }
 
 /// What a node says about its own replica of one shard.

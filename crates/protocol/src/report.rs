@@ -222,6 +222,8 @@ events! {
     PatchFailed "patch_failed",
     StateInstalled "state_installed",
     SummaryPulled "summary_pulled",
+    Scanned "scan_for_lists",
+    Listed "group_listed",
     CursorSaved "cursor_saved",
     RecoveryFromThree "recovery_from_three",
     RecoveryFromAll "recovery_from_all_four",
@@ -249,6 +251,10 @@ impl Counts {
 
     pub fn add(&mut self, event: Event) {
         self.0[event as usize] += 1;
+    }
+
+    pub fn add_many(&mut self, event: Event, count: usize) {
+        self.0[event as usize] += count as u64;
     }
 
     pub fn by_name(&self) -> BTreeMap<String, u64> {

@@ -184,6 +184,10 @@ rules! {
     RecoveryWaitsOutAllRegions,
     /// A cursor into one incarnation's stream says nothing about the next.
     NewStreamFromTheStart,
+    /// A group is left out of a list only if the asker has the same promise there.
+    SketchesCoverPromises,
+    /// A group with an undecided vote is listed, whatever the asker's sketch shows.
+    SketchesHideNoVotes,
     /// A change to the table is sent ahead of all that follows it.
     TableFirst,
     /// Nothing from a superseded incarnation counts.

@@ -72,6 +72,8 @@ pub enum Feature {
     NotesOfStrays,
     /// Transactions of format 7.
     TransactionFormat7,
+    /// A replica that asks for a list of all groups sends a sketch of its own.
+    Sketches,
 }
 
 impl Feature {

@@ -17,7 +17,7 @@ pub(crate) enum AfterSync {
     Promise(GroupId, Ballot),
     Send(Lane, NodeId, Message),
     /// The scan for that peer's summary may begin.
-    Summarize(Shard, NodeId, ListGroups),
+    Summarize(Shard, NodeId, ListGroups, Option<Box<crate::Sketch>>),
     /// The recovery attempt with this token has ended.
     Reinstate(Shard, u64),
 }

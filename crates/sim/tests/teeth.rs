@@ -56,6 +56,8 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         SummaryCoversApplied | NewStreamFromTheStart => {
             ("recovery/a_recovered_replica_speaks_for_its_lost_votes", STALE)
         }
+        SketchesCoverPromises => ("recovery/a_sketch_hides_no_promise", LOST),
+        SketchesHideNoVotes => ("recovery/a_sketch_hides_no_vote", LOST),
         NoGap => ("catch_up/a_gap_makes_pongs_useless", STALE),
         FreshPing => ("leases/a_barrier_needs_new_pongs", STALE),
         InquiryNeedsMajority => ("catch_up/an_inquiry_needs_a_majority", STALE),

@@ -78,13 +78,13 @@ impl Worker {
         self.shared.lowest_floor.store(floors.into_iter().flatten().min().unwrap_or(0), Relaxed);
     }
 
-    /// [Tells](Host::set_date) every partition of the date, if it is confirmed.
-    pub async fn set_date(&self, date: Option<Stamp>) {
+    /// [Tells](Host::set_date) every partition of the date, if it is confirmed, and of the cluster's version.
+    pub async fn set_date(&self, date: Option<Stamp>, version: u32) {
         let (now, date) = (crate::boot_clock(), date.map_or(0, Stamp::surely_passed));
         let tell = |partition| {
             self.shared
                 .owners
-                .ask(Partition(partition), move |driver| driver.act(|host, _| host.set_date(now, date)))
+                .ask(Partition(partition), move |driver| driver.act(|host, _| { host.set_date(now, date); host.set_version(version) }))
         };
         join_all((0..self.options().partitions).map(tell)).await;
     }

@@ -52,7 +52,8 @@ impl Router {
         let (mut date_of_boot, mut steady_since) = (None, Instant::now());
         loop {
             if self.keeps_times_closed() && self.replicas().directory.map().allows(Feature::FloorReserve) {
-                self.worker().set_date(self.clock.stamp_if_confirmed().await).await;
+                let version = self.replicas().directory.map().cluster_version;
+                self.worker().set_date(self.clock.stamp_if_confirmed().await, version).await;
             }
             tokio::time::sleep(LOOK_EVERY).await;
             self.worker().note_floors().await;

@@ -89,6 +89,8 @@ impl Host {
             now,
             started: now,
             date: None,
+            version: crate::version::OLDEST,
+            scans: Default::default(),
             // Script: times/a_pushed_floor_outlasts_a_crash
             pushed_floor: if Rule::RestartTakesTheFloorLimit.is_off() { 0 } else { saved.floor_limit },
             applications: Applications::new(settings.first_reads),
@@ -505,8 +507,11 @@ impl Host {
                 let lane = self.env.lane_for_reply(peer, &fetched, background);
                 self.env.send_on(lane, peer, Message::FetchReply { fetched, background });
             }
-            Finished::GroupsListed { peer, shard, life, listing } => {
-                self.with_replica(shard, |replica, env| replica.on_groups_listed(env, peer, life, listing));
+            Finished::Scanned(shard, all) => {
+                self.env.end_scan();
+                for scanned in all {
+                    self.with_replica(shard, |replica, env| replica.on_scanned(env, scanned));
+                }
             }
             Finished::KnownDropped { shard, token, items } => {
                 self.with_replica(shard, |replica, env| replica.on_known_dropped(env, token, items));
@@ -585,6 +590,11 @@ impl Host {
         self.finish();
     }
 
+    /// Tells the host of the cluster's version. Until then it sends only what the oldest version has.
+    pub fn set_version(&mut self, version: u32) {
+        self.env.version = version;
+    }
+
     /// Changes [`Settings::catch_up_window`] and [`Settings::demand_window`].
     pub fn set_windows(&mut self, catch_up: usize, demand: usize) {
         self.env.settings.catch_up_window = catch_up;
@@ -649,14 +659,15 @@ impl Host {
                 AfterSync::Vote(vote) => self.send_vote(vote),
                 AfterSync::Promise(group, ballot) => self.announce_promise(group, ballot),
                 AfterSync::Send(lane, peer, message) => self.env.send_on(lane, peer, message),
-                AfterSync::Summarize(shard, peer, request) => {
-                    self.with_replica(shard, |replica, env| replica.list_groups(env, peer, request))
+                AfterSync::Summarize(shard, peer, request, sketch) => {
+                    self.with_replica(shard, |replica, env| replica.list_groups(env, peer, request, sketch))
                 }
                 AfterSync::Reinstate(shard, token) => {
                     self.with_replica(shard, |replica, env| replica.reinstate(env, token))
                 }
             }
         }
+        self.env.start_scans();
         if self.env.links.next_ping() <= self.env.now {
             self.env.send_due_pings();
         }

@@ -324,7 +324,7 @@ impl Host {
             self.env.backlog.summaries_first_until = Instant::default();
         }
         let mut budget = PageBudget::new(&self.env.settings);
-        shards.iter().for_each(|&shard| budget.charge(&self.replicas[shard]));
+        shards.iter().for_each(|&shard| budget.charge(&self.env, &self.replicas[shard]));
         for &shard in &shards {
             if let Some(replica) = self.replicas.get_mut(shard) {
                 replica.advance_urgent_pulls(&mut self.env, &mut budget);

@@ -38,7 +38,7 @@ use void::Succession;
 pub use void::{Void, Voiding};
 
 use crate::context::Env;
-use crate::job::Work;
+use crate::listing::{Order, Scanned};
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::writer::AfterSync;
@@ -46,7 +46,7 @@ use crate::{
     Ballot, Claim, Cursor, Farewell, Grants, GroupId, Handover, Holder, Incarnation, Instant, Items,
     LONGEST_LEASE, Lane, ListGroups, Message, NodeId, Notice, PerRegion, Record, RegionId, RegionSet,
     ReplicaRecord, ReplicaReport, ReplicaState, ReplicaStatus, Roster, Salvage, Scope, Seq, Shard,
-    ShardMessage, Stored, Table, Witnessed,
+    ShardMessage, Sketch, Stored, Table, Witnessed,
 };
 
 #[derive(Clone, Debug)]
@@ -318,7 +318,8 @@ impl Replica {
                 self.confirm_record(env, peer, token);
             }
             ShardMessage::Recorded { token, grants } => self.on_recorded(env, peer, token, grants),
-            ShardMessage::ListGroups(request) => self.on_list_groups(env, peer, request),
+            ShardMessage::ListGroups(request) => self.on_list_groups(env, peer, request, None),
+            ShardMessage::ListDifferences(request, sketch) => self.on_list_groups(env, peer, request, Some(sketch)),
             ShardMessage::Listing { token, items, next } => self.on_listing(env, token, items, next),
             ShardMessage::Close(floors) => self.on_close(env, peer, floors),
             ShardMessage::Floors(floors) => self.on_floors(env, peer, floors),
@@ -437,7 +438,7 @@ impl Replica {
 
     /// Starts a scan for a peer. A summary goes only to a peer that is sent every later vote, so that the two
     /// leave no gap.
-    fn on_list_groups(&mut self, env: &mut Env, peer: NodeId, request: ListGroups) {
+    fn on_list_groups(&mut self, env: &mut Env, peer: NodeId, request: ListGroups, sketch: Option<Box<Sketch>>) {
         if !self.is_alive(request.life) {
             return;
         }
@@ -454,21 +455,24 @@ impl Replica {
                 );
             }
             // A candidate counts its own promise before that is durable, and this peer may have missed the Prepare.
-            return env.writer.after_sync(AfterSync::Summarize(self.shard, peer, request));
+            return env.writer.after_sync(AfterSync::Summarize(self.shard, peer, request, sketch));
         }
-        self.list_groups(env, peer, request);
+        self.list_groups(env, peer, request, sketch);
     }
 
-    pub fn list_groups(&self, env: &mut Env, peer: NodeId, request: ListGroups) {
-        let (_, last) = self.shard.bounds(env.settings.shards);
-        env.start(Work::ListGroups { peer, shard: self.shard, request, last });
+    pub fn list_groups(&self, env: &mut Env, peer: NodeId, request: ListGroups, sketch: Option<Box<Sketch>>) {
+        env.order_scan(self.shard, request.from, Order::Page { peer, request, sketch });
     }
 
-    /// Sends a page once everything that the scan may have seen is durable. If a crash took back a vote after
+    /// A page is sent once everything that the scan may have seen is durable. If a crash took back a vote after
     /// a peer had copied it, this replica could propose another entry under the same ballot.
-    pub fn on_groups_listed(&self, env: &mut Env, peer: NodeId, life: u64, listing: ShardMessage) {
-        if self.is_alive(life) {
-            env.writer.after_sync(AfterSync::Send(Lane::Bulk, peer, Message::Shard(self.shard, listing)));
+    pub fn on_scanned(&mut self, env: &mut Env, scanned: Scanned) {
+        match scanned {
+            Scanned::Page { peer, life, listing } if self.is_alive(life) => {
+                env.writer.after_sync(AfterSync::Send(Lane::Bulk, peer, Message::Shard(self.shard, listing)))
+            }
+            Scanned::Stock { life, stock } if life == self.life => self.on_stock(env, &stock),
+            Scanned::Page { .. } | Scanned::Stock { .. } => {}
         }
     }
 

@@ -1,6 +1,7 @@
 //! Pulls a peer's list of groups page by page: a summary after a gap, or an inventory in recovery.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::Replica;
@@ -8,7 +9,10 @@ use crate::context::Env;
 use crate::fetch_window::Reply;
 use crate::job::Work;
 use crate::link::Link;
+use crate::listing::{Order, drop_stocked};
 use crate::report::Event;
+use crate::stock::{GROUPS_PER_HASH, Stock};
+use crate::version::Feature;
 use crate::{GroupId, Instant, Items, ListGroups, Message, NodeId, Scope, Settings, Shard, ShardMessage};
 
 /// A page is asked for again after this long. A link loses nothing, but a peer ignores a request that crosses
@@ -21,6 +25,9 @@ const FULL_PAGE: usize = 16;
 const FULL_FIRST_PAGES: usize = 4;
 /// How many full pages of inventories may be under way from one peer.
 const BUDGET: usize = 16;
+/// A stock has up to so many pages of groups, and sketches of so many may be on their way to one peer while the links have room.
+const STOCK_PAGES: usize = 8;
+const SKETCHED_PAGES: usize = 32;
 /// About how many bytes a group takes in a summary, and in an inventory.
 const SUMMARY_BYTES: usize = 18;
 const INVENTORY_BYTES: usize = 72;
@@ -46,12 +53,16 @@ pub(super) struct Pull {
     from: Option<GroupId>,
     /// How many groups that page is expected to have, at most.
     expected: usize,
+    /// What this disk had of the groups from there on, if all groups are to be listed.
+    stock: Option<Arc<Stock>>,
     stage: Stage,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stage {
     Due,
+    /// The page is to have so many groups at most.
+    TakingStock { limit: u32 },
     Asked { token: u64, at: Instant, limit: u32 },
     DroppingKnown { token: u64, next: Option<GroupId>, compared: usize },
     Done,
@@ -61,21 +72,24 @@ enum Stage {
 pub(crate) struct PageBudget {
     /// The bytes from each peer. Those of inventories are counted apart.
     under_way: BTreeMap<(NodeId, bool), usize>,
+    /// How many groups are being sketched for each peer.
+    sketched: BTreeMap<NodeId, usize>,
     /// How many more full pages of summaries may be asked for in this poll.
     pages_left: usize,
 }
 
 impl PageBudget {
     pub fn new(settings: &Settings) -> PageBudget {
-        PageBudget { under_way: BTreeMap::new(), pages_left: settings.summary_pages.max(1) }
+        PageBudget { under_way: BTreeMap::new(), sketched: BTreeMap::new(), pages_left: settings.summary_pages.max(1) }
     }
 
     /// Counts what the replica has under way, pages that it has not yet absorbed included.
-    pub fn charge(&mut self, replica: &Replica) {
+    pub fn charge(&mut self, env: &Env, replica: &Replica) {
         for pull in replica.pulls() {
             if !matches!(pull.stage, Stage::Due | Stage::Done) || !replica.copies.is_empty() {
                 *self.under_way.entry((pull.peer, pull.scope == Scope::Inventory)).or_default() +=
                     pull.expected * pull.bytes_per_group();
+                *self.sketched.entry(pull.peer).or_default() += pull.sketched(env);
             }
         }
     }
@@ -86,8 +100,10 @@ impl PageBudget {
             self.under_way.entry((pull.peer, pull.scope == Scope::Inventory)).or_default(),
             env.settings.page,
         );
+        let (sketched, is_full) = (self.sketched.entry(pull.peer).or_default(), env.links.state.is_full());
         let limit = match (pull.scope, pull.from) {
             _ if *spent >= BUDGET * page * INVENTORY_BYTES => return None,
+            _ if pull.is_sketched(env) && *sketched >= page * if is_full { 1 } else { SKETCHED_PAGES } => return None,
             (Scope::Inventory | Scope::Summary { since: None }, None)
                 if *spent < FULL_FIRST_PAGES * page * pull.bytes_per_group()
                     && env.links.state == crate::LinkState::Free =>
@@ -95,6 +111,7 @@ impl PageBudget {
                 page
             }
             (Scope::Inventory, None) => page.div_ceil(FULL_PAGE),
+            (_, None) if pull.is_sketched(env) && !is_full => page.div_ceil(FULL_PAGE),
             (Scope::Inventory, Some(_)) => page,
             (Scope::Summary { .. }, None) => page.div_ceil(FULL_PAGE * FULL_PAGE),
             (Scope::Summary { .. }, Some(_)) => {
@@ -105,13 +122,14 @@ impl PageBudget {
         };
         pull.expected = if pull.from.is_some() { pull.expected.min(limit) } else { limit };
         *spent += pull.expected * pull.bytes_per_group();
+        *sketched += pull.sketched(env);
         Some(limit)
     }
 }
 
 impl Pull {
     pub fn new(peer: NodeId, life: u64, scope: Scope) -> Pull {
-        Pull { peer, life, scope, from: None, expected: 0, stage: Stage::Due }
+        Pull { peer, life, scope, from: None, expected: 0, stock: None, stage: Stage::Due }
     }
 
     pub fn is_done(&self) -> bool {
@@ -127,6 +145,24 @@ impl Pull {
         if self.scope == Scope::Inventory { INVENTORY_BYTES } else { SUMMARY_BYTES }
     }
 
+    /// Whether it asks for all groups, and the peer can be told which of them to leave out.
+    fn is_sketched(&self, env: &Env) -> bool {
+        !matches!(self.scope, Scope::Summary { since: Some(_) }) && Feature::Sketches.is_allowed_at(env.version)
+    }
+
+    /// About how many groups the sketch for its next page has.
+    fn sketched(&self, env: &Env) -> usize {
+        match &self.stock {
+            Some(stock) => stock.rest(self.from.unwrap_or(stock.from)).len(),
+            None if self.is_sketched(env) => env.backlog.last_stock.unwrap_or(env.settings.page),
+            None => 0,
+        }
+    }
+
+    fn start(&self, env: &Env, shard: Shard) -> GroupId {
+        self.from.unwrap_or(shard.bounds(env.settings.shards).0)
+    }
+
     /// Ids are hashes, so the rest of the shard is about as dense as the page that has arrived.
     fn expect_rest(&mut self, (first, last): (GroupId, GroupId), groups: usize, next: GroupId, most: usize) {
         let [from, next, last] =
@@ -134,7 +170,8 @@ impl Pull {
         self.expected = ((groups as f64 * (last - next) / (next - from)) as usize).clamp(1, most.max(1));
     }
 
-    fn advance(&mut self, env: &mut Env, shard: Shard, budget: &mut PageBudget) {
+    /// `life` is that of the replica which pulls.
+    fn advance(&mut self, env: &mut Env, (shard, life): (Shard, u64), budget: &mut PageBudget) {
         let is_coming =
             |at| env.links.get(self.peer).is_some_and(|it| it.pressure.may_be_bringing(env.now, at));
         let (token, limit) = match self.stage {
@@ -142,15 +179,28 @@ impl Pull {
                 (token, limit)
             }
             Stage::Due => match budget.admit(env, self) {
+                Some(limit) if self.stock.is_none() && self.is_sketched(env) => {
+                    self.stage = Stage::TakingStock { limit: limit as u32 };
+                    let order = Order::Stock { life, limit: STOCK_PAGES * env.settings.page };
+                    return env.order_scan(shard, self.start(env, shard), order);
+                }
                 Some(limit) => (env.random.draw(), limit as u32),
                 None => return,
             },
             _ => return,
         };
+        self.ask(env, shard, token, limit);
+    }
+
+    fn ask(&mut self, env: &mut Env, shard: Shard, token: u64, limit: u32) {
         self.stage = Stage::Asked { token, at: env.now, limit };
-        let from = self.from.unwrap_or(shard.bounds(env.settings.shards).0);
+        let (from, per_hash) = (self.start(env, shard), GROUPS_PER_HASH.min(env.settings.page));
         let request = ListGroups { token, life: self.life, scope: self.scope, from, limit };
-        env.send(self.peer, Message::Shard(shard, ShardMessage::ListGroups(request)));
+        let message = match self.stock.as_ref().and_then(|stock| stock.sketch(from, per_hash, token)) {
+            Some(sketch) => ShardMessage::ListDifferences(request, Box::new(sketch)),
+            None => ShardMessage::ListGroups(request),
+        };
+        env.send(self.peer, Message::Shard(shard, message));
     }
 }
 
@@ -179,30 +229,45 @@ impl Replica {
             gaps.sort_by_key(|pull| {
                 env.links.get(pull.peer).and_then(Link::round_trip).unwrap_or(Duration::MAX)
             });
-            gaps.into_iter().take(lacking).for_each(|pull| pull.advance(env, self.shard, budget));
+            gaps.into_iter().take(lacking).for_each(|pull| pull.advance(env, (self.shard, self.life), budget));
         }
     }
 
     pub(super) fn advance_pulls(&mut self, env: &mut Env, budget: &mut PageBudget) {
         // The summaries beyond a majority's leave the links to those that leases wait for.
-        let (shard, gives_way) = (self.shard, env.now < env.backlog.summaries_first_until && self.is_good());
+        let (own, gives_way) = ((self.shard, self.life), env.now < env.backlog.summaries_first_until && self.is_good());
         if self.copies.is_empty() {
             let pulls = self.pulls_mut().filter(|pull| !gives_way || pull.from.is_none());
-            pulls.for_each(|pull| pull.advance(env, shard, budget));
+            pulls.for_each(|pull| pull.advance(env, own, budget));
+        }
+    }
+
+    /// Asks for the pages that have waited for this stock.
+    pub(super) fn on_stock(&mut self, env: &mut Env, stock: &Arc<Stock>) {
+        let shard = self.shard;
+        env.backlog.last_stock = Some(stock.groups.len());
+        for pull in self.pulls_mut() {
+            if let Stage::TakingStock { limit } = pull.stage
+                && pull.start(env, shard) == stock.from
+            {
+                let token = env.random.draw();
+                pull.stock = Some(stock.clone());
+                pull.ask(env, shard, token, limit);
+            }
         }
     }
 
     pub(super) fn on_listing(&mut self, env: &mut Env, token: u64, mut items: Items, next: Option<GroupId>) {
         let bounds = self.shard.bounds(env.settings.shards);
-        if self.pulls().all(|pull| pull.awaited() != Some(token)) {
-            return;
-        }
-        let (listed, mut is_all_news) = (items.len(), false);
+        let Some(pull) = self.pulls().find(|pull| pull.awaited() == Some(token)) else { return };
+        let (listed, mut is_all_news) = (items.len(), pull.stock.is_some());
+        env.counts.add_many(Event::Listed, listed);
+        pull.stock.iter().for_each(|stock| drop_stocked(stock, &mut items));
         let few = FEW.min(env.settings.page / FULL_PAGE).max(listed / SPARSE);
         // Four peers list much the same groups, and the disk need be asked only once.
         if let Items::Summary(items, promises) = &mut items {
             self.marks.raise_known(items);
-            is_all_news = self.is_mostly_stale && promises.len() <= few;
+            is_all_news |= self.is_mostly_stale && promises.len() <= few;
         }
         let compared = if is_all_news || items.len() <= few { 0 } else { items.len() };
         let pull = self.pulls_mut().find(|pull| pull.awaited() == Some(token)).expect("it was just found");
@@ -229,6 +294,7 @@ impl Replica {
         });
         let Some((pull, next, compared)) = waiting else { return };
         pull.from = next;
+        pull.stock.take_if(|stock| next.is_none_or(|next| !stock.covers(next)));
         pull.stage = if next.is_some() { Stage::Due } else { Stage::Done };
         let (shards, shard) = (env.settings.shards, self.shard);
         match items {

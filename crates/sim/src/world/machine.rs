@@ -191,6 +191,7 @@ impl World {
         let (undated, one_in) = self.setup.undated;
         if !undated.contains(node) || !self.machine(node).lives.is_multiple_of(one_in) {
             self.call(node, |host, booted| host.set_date(booted, now.max(1)));
+            self.call(node, |host, _| host.set_version(*quorate_protocol::version::supported().end()));
         }
         self.started(node);
     }
