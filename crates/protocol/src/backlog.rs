@@ -7,6 +7,7 @@ use crate::context::Env;
 use crate::fetch_window::{self, FetchWindow, Reply, Way};
 use crate::job::REPLY_BYTES;
 use crate::link::{Link, Links};
+use crate::share::Share;
 use crate::{Basis, FetchItem, Fetched, GroupId, Instant, Lane, Message, NodeId, Slot};
 
 const ITEMS_PER_FETCH: usize = 256;
@@ -52,6 +53,9 @@ pub(crate) struct Backlog {
     /// Until this time, more pages are expected of summaries that leases are waiting for. Only groups that are
     /// in use catch up meanwhile.
     pub summaries_first_until: Instant,
+    /// Whether a replica has fenced its past, and is of use to nobody until it has recovered.
+    pub is_recovering: bool,
+    pub share: Share,
     sources: BTreeMap<NodeId, Source>,
     /// The delay that the links to two regions have, which is likely to arise at this one. A network that queues each
     /// connection apart delays only the busiest, whichever peers fill it.
@@ -299,6 +303,7 @@ impl Env {
             delays[peer.region.index()] = None;
         }
         delays.sort_unstable();
+        let are_cores_short = self.are_cores_short();
         let backlog = &mut self.backlog;
         backlog.shared_delay = delays[delays.len() - 2].unwrap_or_default();
         if backlog.is_coming_back && delays[delays.len() - 1] > Some(SQUEEZED_AT) {
@@ -308,7 +313,13 @@ impl Env {
         let elapsed = self.now.since(std::mem::replace(&mut backlog.refilled, self.now)).as_micros() as u64;
         let ceiling = earned(BURST_MICROS).max(REPLY_BYTES as i64);
         backlog.allowance = (backlog.allowance + earned(elapsed)).min(ceiling);
-        for (&peer, source) in &mut backlog.sources {
+        if backlog.is_recovering && are_cores_short {
+            backlog.share.earn_without_votes(elapsed);
+        }
+        // The share goes first to the peer that owes least, so that a stuck one does not use it up.
+        let mut sources = Vec::from_iter(&mut backlog.sources);
+        sources.sort_by_key(|(_, source)| (source.window.in_flight(), source.replied));
+        for (&peer, source) in sources {
             let Some(link) = self.links.get(peer).filter(|link| link.is_reachable(self.now)) else {
                 // The budget that is reserved for a silent peer's replies is given back, so that the others
                 // can use it.
@@ -316,12 +327,14 @@ impl Env {
                 backlog.allowance += source.window.forget() as i64;
                 continue;
             };
-            while backlog.allowance > 0
-                && !source.items.is_empty()
-                && source.window.has_room(self.now, way(link, backlog.shared_delay))
-            {
+            while backlog.allowance > 0 && !source.items.is_empty() {
+                let is_spare = source.window.has_room(self.now, way(link, backlog.shared_delay));
+                if !is_spare && backlog.share.left() == 0 {
+                    break;
+                }
                 let (items, expected) = source.take_items();
                 let max_bytes = source.window.begin(self.now, expected);
+                backlog.share.spend(expected, !is_spare);
                 if source.window.in_flight() == 1 {
                     source.replied = self.now;
                 }

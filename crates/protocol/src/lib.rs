@@ -124,6 +124,7 @@ mod report;
 pub mod rules;
 mod scans;
 mod settings;
+mod share;
 mod shortest_trip;
 mod split_map;
 mod stock;

@@ -68,6 +68,10 @@ struct Making {
 }
 
 impl Making {
+    fn new(order: Order) -> Making {
+        Making { order, found: Vec::new(), uncompared: 0, stock: Vec::new(), next: None }
+    }
+
     fn visit(&mut self, (group, acceptor, head): Found, is_first: bool) {
         match &self.order {
             Order::Stock { limit, .. } if self.stock.len() >= *limit && !is_first => self.next = Some(group),
@@ -133,8 +137,7 @@ impl Making {
 
 impl Scan {
     pub fn run<D: Disk>(self, disk: &D) -> Result<Vec<Scanned>, D::Error> {
-        let begin = |order| Making { order, found: Vec::new(), uncompared: 0, stock: Vec::new(), next: None };
-        let (mut all, mut scanned) = (Vec::from_iter(self.orders.into_iter().map(begin)), 0);
+        let (mut all, mut scanned) = (Vec::from_iter(self.orders.into_iter().map(Making::new)), 0);
         disk.scan(self.from, self.last, &mut |group, acceptor, head| {
             for making in all.iter_mut().filter(|it| it.next.is_none()) {
                 match scanned < MAX_SCANNED {
@@ -245,4 +248,69 @@ fn keep_news<D: Disk, T>(
     })?;
     news.extend(items);
     Ok(news)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::context::Random;
+
+    /// The groups that are listed for a disk with that stock, page by page.
+    fn listed(theirs: &[Found], stock: &Stock, limit: u32, seed: u64) -> Vec<GroupId> {
+        let (mut listed, mut next) = (Vec::new(), Some(stock.from));
+        while let Some(from) = next.filter(|&from| stock.covers(from)) {
+            let request = ListGroups { token: 0, life: 0, scope: Scope::Inventory, from, limit };
+            let sketch = stock.sketch(from, GROUPS_PER_HASH, seed).map(Box::new);
+            let peer = NodeId { region: crate::RegionId::new(1), number: 1 };
+            let mut making = Making::new(Order::Page { peer, request, sketch });
+            for (place, &found) in theirs.iter().filter(|it| it.0 >= from).enumerate() {
+                if making.next.is_none() {
+                    making.visit(found, place == 0);
+                }
+            }
+            making.compare();
+            listed.extend(making.found.iter().map(|it| it.0));
+            next = making.next;
+        }
+        listed.extend(theirs.iter().map(|it| it.0).filter(|&group| next.is_some_and(|next| next <= group)));
+        listed
+    }
+
+    #[test]
+    fn a_sketch_leaves_out_most_of_what_is_known_and_nothing_else() {
+        let mut random = Random(1);
+        for round in 0..600 {
+            let mut below = |end: u64| random.draw() % end;
+            // Ids may also differ only in their last bits, or lie at the very ends.
+            let id = |number: u64| match round % 3 {
+                0 => u128::from(number),
+                1 => u128::from(number % 2 * u64::MAX) << 64 | u128::from(number),
+                _ => u128::from(number) << 64,
+            };
+            let mut ids = Vec::from_iter((0..below(500)).map(|_| GroupId(id(below(u64::MAX)).to_be_bytes())));
+            ids.sort_unstable();
+            let (one_in, mut theirs, mut own, mut news) = (6 + below(2) * below(2000), vec![], vec![], vec![]);
+            for &group in &ids {
+                let (mut acceptor, mut head) = (AcceptorState::default(), Head::default());
+                let kind = below(one_in);
+                own.extend((kind != 0).then_some(Standing::of(group, acceptor, head)));
+                match kind {
+                    1 => head.applied = Slot(1),
+                    2 => acceptor.promise.incarnation.nonce = 1,
+                    3 => acceptor.highest = Slot(1),
+                    _ => {}
+                }
+                theirs.extend((kind != 4).then_some((group, acceptor, head)));
+                news.extend((kind < 4).then_some(group));
+            }
+            let next = own.get(below(2000) as usize).map(|it| it.group);
+            own.retain(|it| next.is_none_or(|next| it.group < next));
+            let stock = Stock { from: GroupId([0; 16]), groups: own, next };
+            let listed = listed(&theirs, &stock, 1 + below(100) as u32, below(u64::MAX));
+            assert!(listed.is_sorted() && news.iter().all(|it| listed.binary_search(it).is_ok()), "{round}");
+            if round % 3 == 2 && next.is_none() {
+                assert!(listed.len() <= 30 * (1 + news.len() + ids.len() - theirs.len()), "{round}");
+            }
+        }
+    }
 }

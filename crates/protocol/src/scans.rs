@@ -1,6 +1,5 @@
 //! The scans of shards that wait for the disk. Only a few run at a time, so that other work in the background gets its turn. Those that
 //! wait for the same groups share one pass: after a reboot, all peers ask about each shard at much the same time.
-//! Script: recovery/a_reboot_lists_only_what_differs
 
 use std::collections::{BTreeMap, VecDeque};
 

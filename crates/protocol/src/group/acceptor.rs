@@ -202,6 +202,7 @@ impl Group {
         self.state.acceptor.highest = self.state.acceptor.highest.max(vote.slot);
         self.touch(cx);
         self.learner.hold_own(&vote);
+        cx.env.backlog.share.earn_by_vote(vote.entry.size());
         cx.env.writer.write(cx.now(), Record::Vote(self.id, vote));
     }
 

@@ -350,6 +350,7 @@ impl Host {
         let mut unfinished = self.unfinished.iter().map(|&shard| &self.replicas[shard]);
         self.env.backlog.is_coming_back =
             unfinished.any(|it| has_backlog(it) || it.awaits_summaries(&self.env));
+        self.env.backlog.is_recovering = self.unfinished.iter().any(|&it| self.replicas[it].has_fenced());
         self.env.send_background_fetches();
     }
 

@@ -53,7 +53,9 @@ pub(super) struct Pull {
     from: Option<GroupId>,
     /// How many groups that page is expected to have, at most.
     expected: usize,
-    /// What this disk had of the groups from there on, if all groups are to be listed.
+    /// Whether most of the list is likely to be known here already.
+    is_mostly_known: bool,
+    /// If so, what this disk had of the groups from there on.
     stock: Option<Arc<Stock>>,
     stage: Stage,
 }
@@ -115,9 +117,12 @@ impl PageBudget {
             (Scope::Inventory, Some(_)) => page,
             (Scope::Summary { .. }, None) => page.div_ceil(FULL_PAGE * FULL_PAGE),
             (Scope::Summary { .. }, Some(_)) => {
-                let room = env.room_for_summaries(pull.peer, *spent == 0).saturating_sub(*spent);
+                let spare = env.room_for_summaries(pull.peer, *spent == 0).saturating_sub(*spent);
+                let room = spare.max(env.backlog.share.left());
                 self.pages_left = self.pages_left.checked_sub(1).filter(|_| room > 0)?;
-                (room / SUMMARY_BYTES).clamp(page.div_ceil(FULL_PAGE), page)
+                let limit = (room / SUMMARY_BYTES).clamp(page.div_ceil(FULL_PAGE), page);
+                env.backlog.share.spend(pull.expected.min(limit) * SUMMARY_BYTES, spare == 0);
+                limit
             }
         };
         pull.expected = if pull.from.is_some() { pull.expected.min(limit) } else { limit };
@@ -129,7 +134,13 @@ impl PageBudget {
 
 impl Pull {
     pub fn new(peer: NodeId, life: u64, scope: Scope) -> Pull {
-        Pull { peer, life, scope, from: None, expected: 0, stock: None, stage: Stage::Due }
+        let is_mostly_known = !matches!(scope, Scope::Summary { since: Some(_) });
+        Pull { peer, life, scope, from: None, expected: 0, is_mostly_known, stock: None, stage: Stage::Due }
+    }
+
+    /// The inventory for a first copy.
+    pub fn for_blank(peer: NodeId, life: u64) -> Pull {
+        Pull { is_mostly_known: false, ..Pull::new(peer, life, Scope::Inventory) }
     }
 
     pub fn is_done(&self) -> bool {
@@ -145,9 +156,9 @@ impl Pull {
         if self.scope == Scope::Inventory { INVENTORY_BYTES } else { SUMMARY_BYTES }
     }
 
-    /// Whether it asks for all groups, and the peer can be told which of them to leave out.
+    /// Whether the peer is to be told which groups to leave out.
     fn is_sketched(&self, env: &Env) -> bool {
-        !matches!(self.scope, Scope::Summary { since: Some(_) }) && Feature::Sketches.is_allowed_at(env.version)
+        self.is_mostly_known && Feature::Sketches.is_allowed_at(env.version)
     }
 
     /// About how many groups the sketch for its next page has.

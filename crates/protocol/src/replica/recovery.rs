@@ -376,7 +376,7 @@ impl Replica {
         let claim = &self.claims[&node];
         if claim.status == ReplicaStatus::Good && self.status == (ReplicaStatus::Recovering { blank: true }) {
             recovery.counted = vec![Counted::new(node, claim)];
-            recovery.pull_inventories();
+            recovery.inventories = vec![Pull::for_blank(node, claim.life)];
             recovery.step = Step::Warming;
         } else {
             // An old disk has little to copy, and a peer that is recovering itself is a poor source.
