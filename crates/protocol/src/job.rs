@@ -13,8 +13,8 @@ use crate::listing::{Scan, Scanned, drop_known};
 use crate::rules::Rule;
 use crate::{
     AcceptorState, Advance, Advanced, Basis, Digest, Disk, Effort, Entry, FetchItem, Fetched, Forecast,
-    GroupId, Head, History, Instant, Items, Need, NodeId, Outlook, Page, Provenance, Recheck,
-    Shard, Slot, SlotDigest, Stored, Tenant, TxnId, Undo,
+    GroupId, Head, History, Instant, Items, Need, NodeId, Outlook, Page, Provenance, Recheck, Shard, Slot,
+    SlotDigest, Stored, Tenant, TxnId, Undo,
 };
 
 /// A reply to a fetch, or a page of a list of groups, ends with the item that takes it past this many bytes.

@@ -7,7 +7,8 @@ use crate::job::REPLY_BYTES;
 use crate::rules::Rule;
 use crate::stock::{GROUPS_PER_HASH, Standing, Stock};
 use crate::{
-    AcceptorState, Ballot, Disk, GroupId, Head, Items, ListGroups, NodeId, Scope, Shard, ShardMessage, Sketch, Slot, Stored,
+    AcceptorState, Ballot, Disk, GroupId, Head, Items, ListGroups, NodeId, Scope, Shard, ShardMessage,
+    Sketch, Slot, Stored,
 };
 
 /// A page of a list ends after this many groups have been scanned, even if few of them were wanted.
@@ -88,7 +89,8 @@ impl Making {
                 }
                 if is_beyond || self.found.len() - self.uncompared >= limit.max(1) as usize {
                     self.next = Some(group);
-                } else if !matches!(scope, Scope::Summary { since: Some(since) } if acceptor.touched <= since) {
+                } else if !matches!(scope, Scope::Summary { since: Some(since) } if acceptor.touched <= since)
+                {
                     self.found.push((group, acceptor, head));
                     self.uncompared += usize::from(has_sketch);
                 }
@@ -100,11 +102,13 @@ impl Making {
     /// Script: recovery/a_sketch_hides_no_vote
     fn compare(&mut self) {
         let first = self.found.len() - std::mem::take(&mut self.uncompared);
-        let (Order::Page { sketch: Some(sketch), .. }, Some(&(group, ..))) = (&self.order, self.found.get(first))
+        let (Order::Page { sketch: Some(sketch), .. }, Some(&(group, ..))) =
+            (&self.order, self.found.get(first))
         else {
             return;
         };
-        let standings = self.found[first..].iter().map(|&(group, acceptor, head)| Standing::of(group, acceptor, head));
+        let standings =
+            self.found[first..].iter().map(|&(group, acceptor, head)| Standing::of(group, acceptor, head));
         if sketch.matches(sketch.place_of(group), standings) {
             let is_told = |(_, acceptor, head): &mut Found| {
                 acceptor.highest.max(acceptor.decided_beyond(*head).applied) <= head.applied
@@ -146,7 +150,11 @@ impl Scan {
                 }
             }
             scanned += 1;
-            if all.iter().all(|it| it.next.is_some()) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            if all.iter().all(|it| it.next.is_some()) {
+                ControlFlow::Break(())
+            } else {
+                ControlFlow::Continue(())
+            }
         })?;
         all.into_iter().map(|making| making.finish(disk, self.from)).collect()
     }
@@ -205,9 +213,10 @@ fn has_more(theirs: &Stored, own: Standing) -> bool {
 /// Drops items that tell of nothing which this disk lacks.
 pub(crate) fn drop_known<D: Disk>(disk: &D, items: Items) -> Result<Items, D::Error> {
     Ok(match items {
-        Items::Summary(slots, promises) => {
-            Items::Summary(keep_news(disk, slots, is_later_slot)?, keep_news(disk, promises, is_higher_promise)?)
-        }
+        Items::Summary(slots, promises) => Items::Summary(
+            keep_news(disk, slots, is_later_slot)?,
+            keep_news(disk, promises, is_higher_promise)?,
+        ),
         Items::Inventory(items) => Items::Inventory(keep_news(disk, items, has_more)?),
     })
 }
@@ -289,7 +298,8 @@ mod tests {
             };
             let mut ids = Vec::from_iter((0..below(500)).map(|_| GroupId(id(below(u64::MAX)).to_be_bytes())));
             ids.sort_unstable();
-            let (one_in, mut theirs, mut own, mut news) = (6 + below(2) * below(2000), vec![], vec![], vec![]);
+            let (one_in, mut theirs, mut own, mut news) =
+                (6 + below(2) * below(2000), vec![], vec![], vec![]);
             for &group in &ids {
                 let (mut acceptor, mut head) = (AcceptorState::default(), Head::default());
                 let kind = below(one_in);

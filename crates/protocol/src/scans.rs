@@ -23,7 +23,8 @@ pub(crate) struct Scans {
 impl Env {
     /// Has the order carried out by a scan that begins later than now.
     pub fn order_scan(&mut self, shard: Shard, from: GroupId, order: Order) {
-        let (Scans { waiting, line, .. }, (first, last)) = (&mut self.scans, shard.bounds(self.settings.shards));
+        let (Scans { waiting, line, .. }, (first, last)) =
+            (&mut self.scans, shard.bounds(self.settings.shards));
         let from = from.clamp(first, last);
         let scan = waiting.entry(from).or_insert_with(|| {
             line.push_back(from);

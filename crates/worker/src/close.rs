@@ -82,9 +82,12 @@ impl Worker {
     pub async fn set_date(&self, date: Option<Stamp>, version: u32) {
         let (now, date) = (crate::boot_clock(), date.map_or(0, Stamp::surely_passed));
         let tell = |partition| {
-            self.shared
-                .owners
-                .ask(Partition(partition), move |driver| driver.act(|host, _| { host.set_date(now, date); host.set_version(version) }))
+            self.shared.owners.ask(Partition(partition), move |driver| {
+                driver.act(|host, _| {
+                    host.set_date(now, date);
+                    host.set_version(version)
+                })
+            })
         };
         join_all((0..self.options().partitions).map(tell)).await;
     }

@@ -319,7 +319,9 @@ impl Replica {
             }
             ShardMessage::Recorded { token, grants } => self.on_recorded(env, peer, token, grants),
             ShardMessage::ListGroups(request) => self.on_list_groups(env, peer, request, None),
-            ShardMessage::ListDifferences(request, sketch) => self.on_list_groups(env, peer, request, Some(sketch)),
+            ShardMessage::ListDifferences(request, sketch) => {
+                self.on_list_groups(env, peer, request, Some(sketch))
+            }
             ShardMessage::Listing { token, items, next } => self.on_listing(env, token, items, next),
             ShardMessage::Close(floors) => self.on_close(env, peer, floors),
             ShardMessage::Floors(floors) => self.on_floors(env, peer, floors),
@@ -438,7 +440,13 @@ impl Replica {
 
     /// Starts a scan for a peer. A summary goes only to a peer that is sent every later vote, so that the two
     /// leave no gap.
-    fn on_list_groups(&mut self, env: &mut Env, peer: NodeId, request: ListGroups, sketch: Option<Box<Sketch>>) {
+    fn on_list_groups(
+        &mut self,
+        env: &mut Env,
+        peer: NodeId,
+        request: ListGroups,
+        sketch: Option<Box<Sketch>>,
+    ) {
         if !self.is_alive(request.life) {
             return;
         }

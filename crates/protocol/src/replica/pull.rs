@@ -64,9 +64,19 @@ pub(super) struct Pull {
 enum Stage {
     Due,
     /// The page is to have so many groups at most.
-    TakingStock { limit: u32 },
-    Asked { token: u64, at: Instant, limit: u32 },
-    DroppingKnown { token: u64, next: Option<GroupId>, compared: usize },
+    TakingStock {
+        limit: u32,
+    },
+    Asked {
+        token: u64,
+        at: Instant,
+        limit: u32,
+    },
+    DroppingKnown {
+        token: u64,
+        next: Option<GroupId>,
+        compared: usize,
+    },
     Done,
 }
 
@@ -82,7 +92,11 @@ pub(crate) struct PageBudget {
 
 impl PageBudget {
     pub fn new(settings: &Settings) -> PageBudget {
-        PageBudget { under_way: BTreeMap::new(), sketched: BTreeMap::new(), pages_left: settings.summary_pages.max(1) }
+        PageBudget {
+            under_way: BTreeMap::new(),
+            sketched: BTreeMap::new(),
+            pages_left: settings.summary_pages.max(1),
+        }
     }
 
     /// Counts what the replica has under way, pages that it has not yet absorbed included.
@@ -105,7 +119,9 @@ impl PageBudget {
         let (sketched, is_full) = (self.sketched.entry(pull.peer).or_default(), env.links.state.is_full());
         let limit = match (pull.scope, pull.from) {
             _ if *spent >= BUDGET * page * INVENTORY_BYTES => return None,
-            _ if pull.is_sketched(env) && *sketched >= page * if is_full { 1 } else { SKETCHED_PAGES } => return None,
+            _ if pull.is_sketched(env) && *sketched >= page * if is_full { 1 } else { SKETCHED_PAGES } => {
+                return None;
+            }
             (Scope::Inventory | Scope::Summary { since: None }, None)
                 if *spent < FULL_FIRST_PAGES * page * pull.bytes_per_group()
                     && env.links.state == crate::LinkState::Free =>
@@ -240,13 +256,16 @@ impl Replica {
             gaps.sort_by_key(|pull| {
                 env.links.get(pull.peer).and_then(Link::round_trip).unwrap_or(Duration::MAX)
             });
-            gaps.into_iter().take(lacking).for_each(|pull| pull.advance(env, (self.shard, self.life), budget));
+            gaps.into_iter()
+                .take(lacking)
+                .for_each(|pull| pull.advance(env, (self.shard, self.life), budget));
         }
     }
 
     pub(super) fn advance_pulls(&mut self, env: &mut Env, budget: &mut PageBudget) {
         // The summaries beyond a majority's leave the links to those that leases wait for.
-        let (own, gives_way) = ((self.shard, self.life), env.now < env.backlog.summaries_first_until && self.is_good());
+        let (own, gives_way) =
+            ((self.shard, self.life), env.now < env.backlog.summaries_first_until && self.is_good());
         if self.copies.is_empty() {
             let pulls = self.pulls_mut().filter(|pull| !gives_way || pull.from.is_none());
             pulls.for_each(|pull| pull.advance(env, own, budget));

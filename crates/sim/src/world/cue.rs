@@ -50,7 +50,9 @@ impl Cue {
             Message::Fetch { .. } => Cue::Fetches,
             Message::Shard(_, ShardMessage::Record { .. }) => Cue::Fences,
             Message::Shard(_, ShardMessage::Recorded { .. }) => Cue::Records,
-            Message::Shard(_, ShardMessage::ListGroups(_) | ShardMessage::ListDifferences(..)) => Cue::AsksForList,
+            Message::Shard(_, ShardMessage::ListGroups(_) | ShardMessage::ListDifferences(..)) => {
+                Cue::AsksForList
+            }
             Message::Shard(_, ShardMessage::Listing { .. }) => Cue::Lists,
             _ => return None,
         })
