@@ -27,6 +27,7 @@ pub(crate) struct Env {
     pub links: Links,
     pub writer: Writer,
     pub jobs: Jobs,
+    pub recent: crate::recent::Recent,
     pub scans: crate::scans::Scans,
     pub backlog: Backlog,
     pub disputes: Disputes,

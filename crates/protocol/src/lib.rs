@@ -118,6 +118,7 @@ mod owners;
 mod peer_clock;
 mod prefetch;
 mod pressure;
+mod recent;
 mod regions;
 mod replica;
 mod report;

@@ -26,6 +26,8 @@ pub(crate) struct Scan {
     /// The last id of the shard.
     pub last: GroupId,
     pub orders: Vec<Order>,
+    /// The only groups that can be wanted, in order, if that is known.
+    pub only: Option<Vec<GroupId>>,
 }
 
 #[derive(Clone, Debug)]
@@ -142,7 +144,7 @@ impl Making {
 impl Scan {
     pub fn run<D: Disk>(self, disk: &D) -> Result<Vec<Scanned>, D::Error> {
         let (mut all, mut scanned) = (Vec::from_iter(self.orders.into_iter().map(Making::new)), 0);
-        disk.scan(self.from, self.last, &mut |group, acceptor, head| {
+        let mut visit = |group, acceptor, head| {
             for making in all.iter_mut().filter(|it| it.next.is_none()) {
                 match scanned < MAX_SCANNED {
                     true => making.visit((group, acceptor, head), scanned == 0),
@@ -155,7 +157,18 @@ impl Scan {
             } else {
                 ControlFlow::Continue(())
             }
-        })?;
+        };
+        match self.only {
+            None => disk.scan(self.from, self.last, &mut visit)?,
+            Some(groups) => {
+                for group in groups {
+                    let Stored { acceptor, head, .. } = disk.load(group)?;
+                    if visit(group, acceptor, head).is_break() {
+                        break;
+                    }
+                }
+            }
+        }
         all.into_iter().map(|making| making.finish(disk, self.from)).collect()
     }
 }

@@ -188,6 +188,8 @@ rules! {
     SketchesCoverPromises,
     /// A group with an undecided vote is listed, whatever the asker's sketch shows.
     SketchesHideNoVotes,
+    /// A summary comes from memory only if that has every vote since the cursor.
+    RecentVotesAreComplete,
     /// A change to the table is sent ahead of all that follows it.
     TableFirst,
     /// Nothing from a superseded incarnation counts.

@@ -7,7 +7,7 @@ use crate::context::Env;
 use crate::job::Work;
 use crate::listing::{Order, Scan};
 use crate::report::Event;
-use crate::{GroupId, Shard};
+use crate::{GroupId, ListGroups, Scope, Shard};
 
 /// This keeps the threads busy even if the host takes tens of milliseconds to hear that a scan has ended.
 const AT_A_TIME: usize = 16;
@@ -21,14 +21,22 @@ pub(crate) struct Scans {
 }
 
 impl Env {
-    /// Has the order carried out by a scan that begins later than now.
+    /// Has the order carried out by a scan that begins later than now. A short summary needs only a few loads, and does not wait.
     pub fn order_scan(&mut self, shard: Shard, from: GroupId, order: Order) {
-        let (Scans { waiting, line, .. }, (first, last)) =
-            (&mut self.scans, shard.bounds(self.settings.shards));
+        let (first, last) = shard.bounds(self.settings.shards);
         let from = from.clamp(first, last);
+        if let Order::Page {
+            request: ListGroups { scope: Scope::Summary { since: Some(since) }, .. }, ..
+        } = order
+            && let only @ Some(_) = self.recent.since(since, from..=last)
+        {
+            self.scans.running += 1;
+            return self.start(Work::Scan(Scan { shard, from, last, orders: vec![order], only }));
+        }
+        let Scans { waiting, line, .. } = &mut self.scans;
         let scan = waiting.entry(from).or_insert_with(|| {
             line.push_back(from);
-            Scan { shard, from, last, orders: Vec::new() }
+            Scan { shard, from, last, orders: Vec::new(), only: None }
         });
         // A question that has been asked again needs only one answer.
         if !scan.orders.iter().any(|it| it.is_same_as(&order)) {

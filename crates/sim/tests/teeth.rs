@@ -58,6 +58,7 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         }
         SketchesCoverPromises => ("recovery/a_sketch_hides_no_promise", LOST),
         SketchesHideNoVotes => ("recovery/a_sketch_hides_no_vote", LOST),
+        RecentVotesAreComplete => ("catch_up/a_long_gap_takes_a_scan", STALE),
         NoGap => ("catch_up/a_gap_makes_pongs_useless", STALE),
         FreshPing => ("leases/a_barrier_needs_new_pongs", STALE),
         InquiryNeedsMajority => ("catch_up/an_inquiry_needs_a_majority", STALE),

@@ -189,6 +189,7 @@ impl Group {
     fn touch(&mut self, cx: &mut Cx) {
         self.state.acceptor.touched = cx.env.writer.open();
         cx.replica.touched = self.state.acceptor.touched;
+        cx.env.recent.note(cx.replica.touched, self.id);
     }
 
     pub(super) fn promise(&mut self, ballot: Ballot) {

@@ -344,7 +344,11 @@ impl Group {
             let last = self.state.acceptor.highest.max(self.learner.released.applied);
             let in_flight = last.since(self.applied());
             let is_filling = self.proposer.fill_to > last;
-            let is_crowded = in_flight >= CROWDED && cx.now().since(self.proposer.last_proposal) < SPACING;
+            // No other transaction could join a link of a chain, since the next link begins only once this one has its slot.
+            // Script: turns/the_leaders_own_chain_is_not_spaced_out
+            let is_crowded = in_flight >= CROWDED
+                && cx.now().since(self.proposer.last_proposal) < SPACING
+                && !self.turns.has_link();
             if in_flight >= cx.env.settings.pipeline.min(cx.env.settings.reach)
                 || (is_crowded && !is_filling)
                 || (in_flight > 0 && self.learner.has_own_votes_of(max_bytes))

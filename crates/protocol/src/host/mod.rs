@@ -94,6 +94,7 @@ impl Host {
             // Script: times/a_pushed_floor_outlasts_a_crash
             pushed_floor: if Rule::RestartTakesTheFloorLimit.is_off() { 0 } else { saved.floor_limit },
             applications: Applications::new(settings.first_reads),
+            recent: crate::recent::Recent::new(saved.stamp.seq, settings.page),
             me,
             settings,
             links: Links::default(),

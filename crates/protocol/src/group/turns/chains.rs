@@ -67,6 +67,11 @@ impl Chain {
 }
 
 impl Turns {
+    /// Whether one of this region's transactions may read and commit now.
+    pub fn has_link(&self) -> bool {
+        self.chains.iter().any(|chain| chain.link.is_some())
+    }
+
     /// Whether a write would come between another transaction's read and its commit.
     pub fn chain_holds_back(&self, txn: &Txn) -> bool {
         self.chains.iter().any(|chain| chain.link.is_some() && txn.writes.includes(chain.entity))
