@@ -104,6 +104,7 @@ fn main() -> Result<()> {
     }
     fs::create_dir(&args.dir).context("the folder must not exist yet")?;
     let (store, _) = Store::open(&args.dir, &options)?;
+    store.raise_version(*quorate_protocol::version::supported().end())?;
     store.set_catalog(Catalog::from_yaml(mail::INDEX)?)?;
     let mut mailboxes = preload(&args, &store)?;
     let began = Instant::now();

@@ -1,6 +1,7 @@
 //! RocksDB, which holds the store as of its last checkpoint, and the record of whether the store has failed.
 
 pub mod backlog;
+pub mod gathering;
 pub mod layout;
 pub mod manifest;
 pub mod pace;

@@ -21,6 +21,7 @@ use quorate_protocol::RoomForCopies;
 
 use crate::damage::scrubber;
 use crate::engine::backlog::Backlog;
+use crate::engine::gathering::Gathering;
 use crate::engine::pace::Job;
 use crate::engine::settings;
 use crate::memory::budget::CacheBudget;
@@ -102,6 +103,7 @@ impl Background {
             cache,
             cache_bytes,
             space: Space::default(),
+            gathering: Gathering::new(Instant::now(), parts.log.synced()),
             spared: Mutex::default(),
             room_for_log: u64::MAX,
             disk_bytes: u64::MAX,
@@ -197,6 +199,7 @@ struct Maintenance {
     /// Its full size.
     cache_bytes: usize,
     space: Space,
+    gathering: Gathering,
     spared: Mutex<spared::Spared>,
     /// As last measured.
     room_for_log: u64,
@@ -280,18 +283,22 @@ impl Maintenance {
     fn tidy(&mut self) -> Result<Rest> {
         let parts = self.parts.clone();
         self.measure_disk()?;
+        let has_gathered =
+            parts.engine.is_packed() && self.gathering.note(Instant::now(), parts.log.synced());
         if self.rounds.is_multiple_of(1 + self.space.sizes.tables / BYTES_PER_ROUND) {
             self.space.sizes = parts.engine.sizes();
+            self.space.planned =
+                self.gathering.planned(self.space.sizes.live, self.cache_bytes, self.free_bytes);
             // While the sweep empties the blob files, other compactions copy only references.
             let garbage = if parts.sweep.is_converting.load(SeqCst) { 0 } else { self.space.sizes.garbage };
             parts.replayed_bytes.store(self.space.replayed_bytes().min(parts.limits.replayed_bytes), SeqCst);
-            let wanted =
-                settings::changing(&Sizes { garbage, ..self.space.sizes }, self.cache_bytes, self.disk_bytes);
+            let planned = Sizes { garbage, live: self.space.planned, ..self.space.sizes };
+            let wanted = settings::changing(&planned, self.cache_bytes, self.disk_bytes);
             if self.settings != wanted {
                 parts.engine.want_settings(wanted.clone());
                 self.settings = wanted;
                 // Settings take effect with a checkpoint, and an idle store would take none.
-                if self.space.sizes.garbage > self.space.sizes.live {
+                if has_gathered || self.space.sizes.garbage > self.space.sizes.live {
                     parts.usage.request_checkpoint();
                 }
             }
@@ -312,15 +319,17 @@ impl Maintenance {
         let position = parts.log.synced();
         let is_written = std::mem::replace(&mut self.last_position, position) != position;
         let most_slack = if is_written && !parts.sweep.is_late.load(SeqCst) { 1.0 } else { 0.0 };
-        let backlog = Backlog::of(self.space.sizes.live, self.cache_bytes, self.disk_bytes, self.free_bytes);
-        let slack = backlog.slack(&parts.engine, &self.space.sizes, self.cache_bytes);
+        let backlog = Backlog::of(self.space.planned, self.cache_bytes, self.disk_bytes, self.free_bytes);
+        let planned = Sizes { live: self.space.planned, ..self.space.sizes };
+        let slack = backlog.slack(&parts.engine, &planned, self.cache_bytes);
         parts.engine.pacer.set_slack(Job::Compaction, slack.min(most_slack));
         parts.most_unmerged.store(backlog.most, SeqCst);
         let is_transferring = parts.exports.age() | install::age(&parts)?;
         parts.bases.lock().expire(Instant::now());
         parts.moments.lock().expire(Instant::now(), parts.log.segments.start(), self.log_bytes(true));
         let is_pinned = parts.retired.lock().sweep(&parts);
-        let is_busy = is_written || is_transferring || is_pinned || is_trimming || lacks_room;
+        let is_busy =
+            is_written || self.gathering.is_on || is_transferring || is_pinned || is_trimming || lacks_room;
         let is_compacting = parts.engine.is_compacting();
         if !is_compacting && parts.engine.has_leftovers() {
             parts.usage.request_checkpoint();

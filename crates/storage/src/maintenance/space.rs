@@ -13,12 +13,14 @@ const SMALL_DISK_FREE_BYTES: u64 = 512 << 20;
 #[derive(Clone, Default)]
 pub struct Space {
     pub sizes: Sizes,
+    /// The live bytes that the store is [laid out](crate::engine::gathering) for.
+    pub planned: u64,
 }
 
 impl Space {
     /// How much may be logged between two checkpoints.
     pub fn replayed_bytes(&self) -> u64 {
-        (self.sizes.live / 6).max(MIN_REPLAYED_BYTES)
+        (self.planned / 6).max(MIN_REPLAYED_BYTES)
     }
 
     /// How much deleted files may take while they are freed gently. Beyond that, the space matters
