@@ -24,7 +24,7 @@ fn main() {
         checksums.link_lib_modifier("+whole-archive").compile("quorate_crc32c");
     }
     build.files(
-        ["tables", "database", "files", "filter", "cache", "sieve", "pace"]
+        ["tables", "database", "files", "filter", "cache", "sieve", "pace", "reuse"]
             .map(|name| format!("cpp/{name}.cc")),
     );
     build.compile("quorate_bad_blocks");

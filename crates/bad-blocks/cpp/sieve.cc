@@ -1,44 +1,42 @@
 #include "sieve.h"
 
-#include <array>
 #include <utility>
-#include <vector>
 
 #include "util/fastrange.h"
 #include "util/hash.h"
 
 using namespace rocksdb;
 
-using Pair = std::array<uint64_t, 2>;
+namespace {
 
-class Sieve::Words {
- public:
-  // About one absent key in a hundred gets through.
-  explicit Words(uint64_t keys) : size_(keys / 4 + 1), pairs_(size_) {}
+uint64_t Bits(uint64_t hash) {
+  uint64_t bits = 0;
+  for (int shift = 0; shift < 24; shift += 6) bits |= uint64_t{1} << (hash >> shift & 63);
+  return bits;
+}
 
-  void Add(uint64_t hash) {
+uint64_t CountKeys(const TableReader& table) {
+  const auto properties = table.GetTableProperties();
+  return properties->num_entries - properties->num_range_deletions;
+}
+
+}  // namespace
+
+void Sieve::Words::Add(const Slice& internal_key, const SliceTransform* prefixes) {
+  const auto add = [this](const Slice& key) {
+    const uint64_t hash = GetSliceHash64(key);
     for (uint64_t& word : pairs_[FastRange64(hash, size_)]) word |= Bits(hash);
-  }
+  };
+  const Slice key = ExtractUserKey(internal_key);
+  add(key);
+  if (prefixes && prefixes->InDomain(key)) add(prefixes->Transform(key));
+}
 
-  bool MayHold(uint64_t hash) const {
-    if (size_ != pairs_.size()) return true;
-    const auto& pair = pairs_[FastRange64(hash, size_)];
-    return ((pair[0] | pair[1]) & Bits(hash)) == Bits(hash);
-  }
-
-  const std::vector<Pair>& pairs() const { return pairs_; }
-  size_t Bytes() const { return sizeof(Words) + size_ * sizeof(pairs_[0]); }
-
- private:
-  static uint64_t Bits(uint64_t hash) {
-    uint64_t bits = 0;
-    for (int shift = 0; shift < 24; shift += 6) bits |= uint64_t{1} << (hash >> shift & 63);
-    return bits;
-  }
-
-  const size_t size_;
-  std::vector<Pair> pairs_;
-};
+bool Sieve::Words::MayHold(uint64_t hash) const {
+  if (size_ != pairs_.size()) return true;
+  const auto& pair = pairs_[FastRange64(hash, size_)];
+  return ((pair[0] | pair[1]) & Bits(hash)) == Bits(hash);
+}
 
 // It takes each key before RocksDB checks that, so a key that has changed fails the flush.
 class Sieve::Filling : public InternalIterator {
@@ -60,13 +58,9 @@ class Sieve::Filling : public InternalIterator {
 
  private:
   void Take() {
-    static const Cache::CacheItemHelper helper(
-        CacheEntryRole::kMisc, [](Cache::ObjectPtr words, MemoryAllocator*) { delete static_cast<Words*>(words); });
     if (!words_) return;
     if (Valid()) {
-      const Slice found = ExtractUserKey(key());
-      words_->Add(GetSliceHash64(found));
-      if (prefixes_ && prefixes_->InDomain(found)) words_->Add(GetSliceHash64(prefixes_->Transform(found)));
+      words_->Add(key(), prefixes_);
       left_--;
     } else if (left_ == 0 && status().ok()) {
       sieve_.Keep(std::move(words_));
@@ -93,6 +87,7 @@ Sieve::~Sieve() {
 void Sieve::Keep(std::unique_ptr<Words> filled) {
   static const Cache::CacheItemHelper helper(
       CacheEntryRole::kMisc, [](Cache::ObjectPtr words, MemoryAllocator*) { delete static_cast<Words*>(words); });
+  if (!cache_) return;
   const size_t bytes = filled->Bytes(), size = filled->pairs().size();
   const auto address = reinterpret_cast<uintptr_t>(filled->pairs().data());
   Cache::Handle** pin = family_->pinned_bytes + bytes <= cache_->GetCapacity() / 16 ? &pin_ : nullptr;
@@ -104,8 +99,23 @@ void Sieve::Keep(std::unique_ptr<Words> filled) {
   listed.address = address, listed.size = size;
 }
 
-InternalIterator* Sieve::FillFrom(InternalIterator* entries, uint64_t count, const SliceTransform* prefixes) {
-  return cache_ ? new Filling(*this, entries, count, prefixes) : entries;
+InternalIterator* Sieve::FillFrom(InternalIterator* entries, const TableReader& table, const SliceTransform* prefixes) {
+  return cache_ ? new Filling(*this, entries, CountKeys(table), prefixes) : entries;
+}
+
+// Nothing checks these keys once their block has been unpacked. So the table is read twice, and a bit that flips in one reading
+// can only add a key.
+std::unique_ptr<Sieve::Words> Sieve::Read(TableReader& table, const SliceTransform* prefixes) {
+  const uint64_t count = CountKeys(table);
+  const ReadOptions uncached(/*verify_checksums=*/true, /*fill_cache=*/false);
+  auto words = std::make_unique<Words>(count);
+  for (int reading = 0; reading < 2; reading++) {
+    const std::unique_ptr<InternalIterator> entries(table.NewIterator(uncached, nullptr, nullptr, true, kUncategorized));
+    uint64_t seen = 0;
+    for (entries->SeekToFirst(); entries->Valid(); entries->Next(), seen++) words->Add(entries->key(), prefixes);
+    if (!entries->status().ok() || seen != count) return nullptr;
+  }
+  return words;
 }
 
 // A lookup goes from newer tables to older ones, and would wait for the memory at each.

@@ -1,6 +1,6 @@
 // RocksDB's ordinary tables, with these changes: a table with a bad index or filter still opens, a large index is
-// not pinned in memory, a new table has a sieve, one that is compressed with zstd has larger blocks, and a compaction can
-// step over blocks that cannot be read. Every other read fails on them as it always did.
+// not pinned in memory, a new table has a sieve, one that is compressed with zstd has larger blocks, which compactions reuse,
+// and a compaction can step over blocks that cannot be read. Every other read fails on them as it always did.
 
 #include <algorithm>
 #include <atomic>
@@ -17,6 +17,7 @@
 #include "file/random_access_file_reader.h"
 #include "filter.h"
 #include "memory/arena.h"
+#include "reuse.h"
 #include "rocksdb/options.h"
 #include "rocksdb/slice_transform.h"
 #include "sieve.h"
@@ -30,13 +31,21 @@ using namespace rocksdb;
 
 namespace {
 
+class GuardedTable;
+
 // The tables that are open, by their paths. RocksDB has no call that leads from a database to one table's filter.
 struct OpenTables {
-  using ByPath = std::multimap<std::string, std::weak_ptr<TableReader>>;
+  using ByPath = std::multimap<std::string, GuardedTable*>;
 
   static OpenTables& All() {
     static OpenTables* const all = new OpenTables;
     return *all;
+  }
+
+  // A table stays open for as long as the caller holds the mutex.
+  GuardedTable* Find(const std::string& path) const {
+    const auto found = by_path.find(path);
+    return found == by_path.end() ? nullptr : found->second;
   }
 
   std::mutex mutex;
@@ -69,11 +78,13 @@ class GuardedTable : public TableReader {
                std::shared_ptr<Sieve::Family> sieves)
       : table_(std::move(table)),
         sieve_(std::move(cache), std::move(sieves)),
+        has_range_deletions_(table_->GetTableProperties()->num_range_deletions > 0 ? UINT8_MAX : 0),
         number_(options.cur_file_num),
         order_(options.internal_comparator),
+        prefixes_(options.prefix_extractor),
         watcher_(std::move(watcher)) {
     std::lock_guard lock(OpenTables::All().mutex);
-    listed_ = OpenTables::All().by_path.emplace(path, table_);
+    listed_ = OpenTables::All().by_path.emplace(path, this);
   }
 
   ~GuardedTable() override {
@@ -81,12 +92,34 @@ class GuardedTable : public TableReader {
     OpenTables::All().by_path.erase(listed_);
   }
 
+  // The ordinary reader of the table at that path, if it is open.
+  static std::shared_ptr<TableReader> ReaderOf(const std::string& path) {
+    std::lock_guard lock(OpenTables::All().mutex);
+    const GuardedTable* table = OpenTables::All().Find(path);
+    return table ? table->table_ : nullptr;
+  }
+
+  // Gives the table at that path a sieve, if it has none and can be read.
+  static void MakeSieve(const std::string& path) {
+    std::unique_lock lock(OpenTables::All().mutex);
+    GuardedTable* table = OpenTables::All().Find(path);
+    if (!table || table->sieve_.IsReady()) return;
+    const auto reader = table->table_;
+    const auto prefixes = table->prefixes_;
+    lock.unlock();
+    auto words = Sieve::Read(*reader, prefixes.get());
+    lock.lock();
+    table = OpenTables::All().Find(path);
+    if (words && table && table->table_ == reader && !table->sieve_.IsReady()) table->sieve_.Keep(std::move(words));
+  }
+
   InternalIterator* NewIterator(const ReadOptions& options, const SliceTransform* prefixes, Arena* arena,
                                 bool skip_filters, TableReaderCaller caller, size_t readahead,
                                 bool allow_unprepared_value) override;
 
   FragmentedRangeTombstoneIterator* NewRangeTombstoneIterator(const ReadOptions& options) override {
-    return table_->NewRangeTombstoneIterator(options);
+    // Every lookup asks this of every table, before the sieve can spare it the reader's cold memory.
+    return has_range_deletions_ ? table_->NewRangeTombstoneIterator(options) : nullptr;
   }
   FragmentedRangeTombstoneIterator* NewRangeTombstoneIterator(SequenceNumber sequence,
                                                               const Slice* timestamp) override {
@@ -107,7 +140,6 @@ class GuardedTable : public TableReader {
   std::shared_ptr<const TableProperties> GetTableProperties() const override {
     return table_->GetTableProperties();
   }
-  void Prepare(const Slice& target) override { table_->Prepare(target); }
   size_t ApproximateMemoryUsage() const override { return table_->ApproximateMemoryUsage(); }
   Status Get(const ReadOptions& options, const Slice& key, GetContext* context, const SliceTransform* prefixes,
              bool skip_filters) override {
@@ -162,11 +194,14 @@ class GuardedTable : public TableReader {
 
   std::shared_ptr<TableReader> table_;
   Sieve sieve_;
+  // All its bits are set, so that a flipped one cannot hide them.
+  const uint8_t has_range_deletions_;
   // Positive while most lookups that get past the sieve find their keys.
   std::atomic<int> luck_ = 0;
   OpenTables::ByPath::iterator listed_;
   uint64_t number_;
   const InternalKeyComparator& order_;
+  const std::shared_ptr<const SliceTransform> prefixes_;
   std::shared_ptr<const Watcher> watcher_;
 };
 
@@ -180,12 +215,16 @@ class SkippingIterator : public InternalIterator {
   void SeekToFirst() override {
     passed_.clear();
     status_ = Status::OK();
+    old_blocks_.is_reading = true;
     entries_->SeekToFirst();
+    old_blocks_.is_reading = false;
     CheckStep();
   }
   void Next() override {
     passed_.assign(entries_->key().ToStringView());
+    old_blocks_.is_reading = true;
     entries_->Next();
+    old_blocks_.is_reading = false;
     CheckStep();
   }
   // Only subcompactions seek, and they are not used. If one did, a bad block would simply fail it.
@@ -273,6 +312,7 @@ class SkippingIterator : public InternalIterator {
   const GuardedTable& table_;
   const ReadOptions& options_;
   std::unique_ptr<InternalIterator> entries_;
+  OldBlocks& old_blocks_ = OldBlocks::Mine();
   // The last key that the compaction has been given, or nothing before the first.
   std::string passed_;
   Status status_;
@@ -297,8 +337,7 @@ InternalIterator* GuardedTable::NewIterator(const ReadOptions& options, const Sl
   const ReadOptions& used = caller == kFlush || caller == kCompactionRefill ? *uncached : options;
   auto* entries = table_->NewIterator(used, prefixes, arena, skip_filters, caller, readahead, allow_unprepared_value);
   if (caller == kFlush && arena == nullptr) {
-    const auto properties = table_->GetTableProperties();
-    return sieve_.FillFrom(entries, properties->num_entries - properties->num_range_deletions, prefixes);
+    return sieve_.FillFrom(entries, *table_, prefixes);
   }
   const bool is_compaction = caller == kCompaction && arena == nullptr && !allow_unprepared_value;
   return is_compaction ? new SkippingIterator(*this, options, entries) : entries;
@@ -389,16 +428,15 @@ extern "C" void quorate_guard_tables(Options* options, const Watcher* watcher) {
       options->prefix_extractor->FullLengthEnabled(&prefix_length)) {
     table_options.filter_policy = NewPrefixFilter(given->filter_policy, prefix_length);
   }
+  options->compression_manager = NewReusingCompression();
   options->table_factory = std::make_shared<GuardedFactory>(table_options, owned);
 }
 
 // The caller keeps the table's database open.
 extern "C" bool quorate_table_may_hold(Bytes path, Bytes prefix) {
-  std::shared_ptr<TableReader> table;
-  {
-    std::lock_guard lock(OpenTables::All().mutex);
-    const auto found = OpenTables::All().by_path.find(path.slice().ToString());
-    if (found != OpenTables::All().by_path.end()) table = found->second.lock();
-  }
+  const auto table = GuardedTable::ReaderOf(path.slice().ToString());
   return !table || MayHold(*table, prefix.slice(), ReadOptions());
 }
+
+// So does this one.
+extern "C" void quorate_make_sieve(Bytes path) { GuardedTable::MakeSieve(path.slice().ToString()); }

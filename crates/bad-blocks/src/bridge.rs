@@ -56,6 +56,7 @@ unsafe extern "C" {
     fn quorate_guard_files(options: *mut rocksdb_options_t);
     fn quorate_pace(options: *mut rocksdb_options_t, rest: *mut c_void);
     fn quorate_table_may_hold(path: Bytes, prefix: Bytes) -> bool;
+    fn quorate_make_sieve(path: Bytes);
     fn quorate_drop_cached_blocks(db: *mut rocksdb_t);
     fn quorate_list_blob_files(db: *mut rocksdb_t, numbers: *mut c_void);
     fn quorate_list_tables(db: *mut rocksdb_t, tables: *mut c_void);
@@ -144,6 +145,14 @@ pub fn table_may_hold(db: &DB, table: &LiveFile, prefix: &[u8]) -> bool {
     let path = db.path().join(table.name.trim_start_matches('/'));
     // SAFETY: the database, the path and the prefix are all borrowed for the length of the call.
     unsafe { quorate_table_may_hold(Bytes::lend(path.as_os_str().as_bytes()), Bytes::lend(prefix)) }
+}
+
+/// Gives a table the filter in memory that it had when it was flushed (`cpp/sieve.h`). It reads the whole table, and does nothing
+/// if that fails.
+pub fn make_sieve(db: &DB, table: &LiveFile) {
+    let path = db.path().join(table.name.trim_start_matches('/'));
+    // SAFETY: the database and the path are borrowed for the length of the call.
+    unsafe { quorate_make_sieve(Bytes::lend(path.as_os_str().as_bytes())) }
 }
 
 /// Empties the cache of the database's default column family, but for the blocks that are pinned or being read.

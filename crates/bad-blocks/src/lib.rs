@@ -25,7 +25,7 @@ use std::path::Path;
 pub use blob_file::{BlobDamage, is_unfinished_blob_file, verify_blob_file};
 pub use bridge::{
     CheckedCache, blob_files, compact_range, cut_table, drop_cached_blocks, guard_compactions, guard_files,
-    guard_tables, list_tables, pace, rewrite_table, table_may_hold,
+    guard_tables, list_tables, make_sieve, pace, rewrite_table, table_may_hold,
 };
 pub use check::DiskCheck;
 pub use manifest_copy::{MANIFEST_COPY, read_manifest_copy};

@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use quorate_bad_blocks::{
-    GAP_REFUSED, Gap, Watcher, blob_files, guard_compactions, guard_tables, rewrite_table, verify_blob_file,
-    verify_table,
+    GAP_REFUSED, Gap, Watcher, blob_files, compact_range, guard_compactions, guard_tables, rewrite_table,
+    verify_blob_file, verify_table,
 };
 use rocksdb::{BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, DB, Options, WriteBatch};
 use tempfile::TempDir;
@@ -230,4 +230,34 @@ fn every_blob_that_cannot_be_read_is_found() {
             assert!(damage.stranded.contains(&key) || damage.gaps.iter().any(|gap| contains(gap, &key)));
         }
     }
+}
+
+/// The blocks that are packed again take three times the room of the others.
+#[test]
+fn a_compaction_reuses_the_packed_blocks_that_it_has_not_changed() {
+    const ROWS: u32 = 4000;
+    let (dir, mut options) = (TempDir::new().unwrap(), options(false, Some(&Arc::default())));
+    let packing = "paranoid_file_checks=true;compression=kNoCompression;bottommost_compression=kZSTD";
+    options = options.get_options_from_string(packing).unwrap();
+    let db = open(&options, dir.path()).unwrap();
+    let (mut random, mut rows) = (fastrand::Rng::with_seed(1), BTreeMap::new());
+    let mut merge = |numbers: &mut dyn Iterator<Item = u32>, level: i32| {
+        db.set_options(&[("bottommost_compression_opts", &format!("{{level={level};enabled=true}}"))])
+            .unwrap();
+        for number in numbers {
+            let value = Vec::from_iter((0..200).map(|_| random.u8(..4)));
+            db.put(number.to_be_bytes(), &value).unwrap();
+            rows.insert(number.to_be_bytes().to_vec(), value);
+        }
+        db.flush().unwrap();
+        compact_range(&db, db.cf_handle("default").unwrap(), [&[0], &[1]], None).unwrap();
+        let stored = db.iterator(rocksdb::IteratorMode::Start).map(Result::unwrap);
+        assert!(stored.map(|(key, value)| (key.into_vec(), value.into_vec())).eq(rows.clone()));
+        db.live_files().unwrap().iter().map(|table| table.size).sum::<usize>()
+    };
+    let tight = merge(&mut (0..ROWS).map(|number| 2 * number), 1);
+    // A new row, a changed one, and a run of new ones.
+    let few = merge(&mut [301, 2000].into_iter().chain((5001..5100).step_by(2)), -1000);
+    let all = merge(&mut (0..ROWS).step_by(5).map(|number| 2 * number), -1000);
+    assert!(few < tight * 3 / 2 && all > tight * 2, "{tight}, {few}, {all}");
 }

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use quorate_bad_blocks::{CheckedCache, Gap, Watcher, guard_tables};
+use quorate_bad_blocks::{CheckedCache, Gap, Watcher, drop_cached_blocks, guard_tables, make_sieve};
 use rocksdb::{Cache, DB, Options};
 
 const KEYS: u32 = 8000;
@@ -56,14 +56,29 @@ fn a_sieve_spares_lookups_of_absent_keys_and_hides_no_key_when_it_loses_bits() {
     db.flush().unwrap();
 
     // The table has no filter of its own, and none of it can be read.
-    let table = dir.path().join(&db.live_files().unwrap()[0].name[1..]);
-    let whole = fs::read(&table).unwrap();
-    fs::write(&table, vec![1; whole.len()]).unwrap();
-    let reached = keys(1).filter(|key| db.get(key).is_err()).count();
-    assert!(reached < KEYS as usize / 50, "{reached}");
-    fs::write(&table, whole).unwrap();
+    let table = db.live_files().unwrap().remove(0);
+    let path = dir.path().join(&table.name[1..]);
+    let reached = |db: &DB| {
+        let whole = fs::read(&path).unwrap();
+        fs::write(&path, vec![1; whole.len()]).unwrap();
+        make_sieve(db, &table);
+        let reached = keys(1).filter(|key| db.get(key).is_err()).count();
+        fs::write(&path, whole).unwrap();
+        reached
+    };
+    let check = |db: &DB| {
+        assert!(reached(db) < KEYS as usize / 50);
+        assert!(spoil_pairs() >= 6);
+        assert!(keys(0).all(|key| db.get(key).unwrap().is_some()));
+        assert!(db.multi_get(keys(0)).into_iter().all(|found| found.unwrap().is_some()));
+    };
+    check(&db);
 
-    assert!(spoil_pairs() >= 6);
-    assert!(keys(0).all(|key| db.get(key).unwrap().is_some()));
-    assert!(db.multi_get(keys(0)).into_iter().all(|found| found.unwrap().is_some()));
+    // After a restart it has to be made again, which it is not from a table that cannot be read.
+    drop(db);
+    let db = DB::open(&options, dir.path()).unwrap();
+    drop_cached_blocks(&db);
+    assert!(reached(&db) > KEYS as usize / 2);
+    make_sieve(&db, &table);
+    check(&db);
 }

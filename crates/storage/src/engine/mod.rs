@@ -18,7 +18,7 @@ use std::sync::{Arc, OnceLock};
 use layout::Family;
 use pace::Pacer;
 use parking_lot::Mutex;
-use quorate_bad_blocks::{DiskCheck, compact_range};
+use quorate_bad_blocks::{DiskCheck, compact_range, list_tables, make_sieve};
 use quorate_protocol::{GroupId, Shard};
 use rocksdb::{ColumnFamily, DB, FlushOptions, ReadOptions, ReadTier, WriteBatch};
 use row_cache::RowCache;
@@ -33,6 +33,7 @@ use crate::{Error, Result};
 
 /// RocksDB has seven levels, and fills them from the last one upwards.
 pub const LAST_LEVEL: i32 = 6;
+const LEAST_SIEVED_BYTES: u64 = 512 << 10;
 
 /// Bytes, for metrics.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
@@ -287,6 +288,15 @@ impl Engine {
     /// How many tables a family has in level 0.
     pub fn newest_tables(&self, family: Family) -> u64 {
         self.property(family, "rocksdb.num-files-at-level0")
+    }
+
+    /// Gives sieves to the tables of level 0 that an earlier process has left, until `is_closing`. A restart leaves every group
+    /// cold, and each lookup would ask all those tables' filters. Small tables are soon merged.
+    pub fn make_sieves(&self, is_closing: impl Fn() -> bool) {
+        let mut tables = list_tables(&self.db);
+        tables.retain(|table| table.file.level == 0 && table.bytes() >= LEAST_SIEVED_BYTES);
+        tables.sort_by_key(|table| (table.file.column_family_name == Family::Rows.name(), table.newest));
+        tables.iter().take_while(|_| !is_closing()).for_each(|table| make_sieve(&self.db, &table.file));
     }
 
     fn property(&self, family: Family, name: &str) -> u64 {

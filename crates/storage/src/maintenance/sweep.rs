@@ -148,6 +148,7 @@ fn left_by_conversion(disk_bytes: u64, table_bytes: u64, reserve_bytes: u64) -> 
 pub fn run(parts: &Parts) {
     let (mut sweeper, mut rest) =
         (Sweeper { parts, reclaimed: None, is_hurried: false, outdated: None }, Duration::ZERO);
+    parts.engine.make_sieves(|| parts.sweep.alarm.is_closing());
     chores::note("finding the shards that have left", find_forgotten(parts));
     while parts.sweep.alarm.wait_until(Instant::now() + rest) && parts.engine.check_writable().is_ok() {
         let worked = sweeper.work().or_else(|error| match error {
