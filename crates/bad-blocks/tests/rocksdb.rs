@@ -251,7 +251,10 @@ fn a_compaction_reuses_the_packed_blocks_that_it_has_not_changed() {
         }
         db.flush().unwrap();
         compact_range(&db, db.cf_handle("default").unwrap(), [&[0], &[1]], None).unwrap();
-        let stored = db.iterator(rocksdb::IteratorMode::Start).map(Result::unwrap);
+        // A compaction would take a cached block as it is unpacked.
+        let mut uncached = rocksdb::ReadOptions::default();
+        uncached.fill_cache(false);
+        let stored = db.iterator_opt(rocksdb::IteratorMode::Start, uncached).map(Result::unwrap);
         assert!(stored.map(|(key, value)| (key.into_vec(), value.into_vec())).eq(rows.clone()));
         db.live_files().unwrap().iter().map(|table| table.size).sum::<usize>()
     };
