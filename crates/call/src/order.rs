@@ -115,6 +115,17 @@ pub struct Answer {
 }
 
 impl Answer {
+    /// The answer to a warm read.
+    pub fn warm(reply: Message) -> Answer {
+        let report = Report::default();
+        Answer { result: Ok(reply), report, source: None, version: None, refusal: None, spent: None }
+    }
+
+    /// The gRPC code of its result.
+    pub fn code(&self) -> Code {
+        self.result.as_ref().map_or_else(|why| why.0.into(), |_| Code::Ok)
+    }
+
     /// The answer of a node that has done nothing.
     pub fn refusal(status: Status) -> Answer {
         Answer {

@@ -22,12 +22,21 @@ const HAS_ANCESTOR: &[u8] = b"\x0a\x09\x12\x07__key__\x10\x0b";
 const MAX_DEPTH: u32 = 2;
 
 /// The project and the group of a request that is a plain read, if it is valid at all.
-pub fn target_of(method: Method, mut request: &[u8]) -> Option<(&str, GroupId)> {
+pub fn target_of(method: Method, request: &[u8]) -> Option<(&str, GroupId)> {
+    target_if(method, request, |options| matches!(options, [] | STRONG))
+}
+
+/// The same for a read that would be plain but for its `read_options`, as a transaction's is.
+pub fn target_with_any_options(method: Method, request: &[u8]) -> Option<(&str, GroupId)> {
+    target_if(method, request, |_| true)
+}
+
+fn target_if(method: Method, mut request: &[u8], takes: impl Fn(&[u8]) -> bool) -> Option<(&str, GroupId)> {
     (request.len() <= MAX_BYTES).then_some(())?;
     let (mut project, mut database, mut keys) = (&[][..], &[][..], Bulk::new());
     while !request.is_empty() {
         match (method, next_field(&mut request)?) {
-            (_, (1, Some([] | STRONG))) => {}
+            (_, (1, Some(options))) if takes(options) => {}
             (_, (8, Some(name))) => project = name,
             (_, (9, Some(name))) => database = name,
             (Method::Lookup, (3, Some(key))) => keys.push(key),

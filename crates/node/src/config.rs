@@ -115,7 +115,7 @@ pub struct Config {
     #[serde(default = "number::<1>")]
     pub min_workers: usize,
     /// The longest that a busy worker gathers work before it looks at its sockets again.
-    #[serde(default = "number::<2000>", alias = "longest_beat_us")]
+    #[serde(default = "number::<4000>", alias = "longest_beat_us")]
     pub max_batch_window_us: usize,
     /// The shortest such time, which applies however little there is to do.
     ///

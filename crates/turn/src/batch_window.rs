@@ -3,41 +3,50 @@
 //! A packet, a sync and a wake-up each cost about the same whether they carry one request or twenty. But a transaction waits
 //! for the window at nine places. So there is none until there are many requests to gather, or the worker or the machine is
 //! short of time. It runs from the start of the last turn, so what arrives after a longer silence never waits.
-//! `journal/speed/every-millisecond-of-a-transaction.md` has the trials.
+//! `journal/speed/every-millisecond-of-a-transaction.md` and `one-long-window.md` have the trials.
 
 use std::cell::Cell;
 use std::ops::{Range, RangeInclusive};
 use std::time::{Duration, Instant};
 
-/// The window grows to its longest over either of these: the node's requests in a second, or the worker's time.
+/// The window grows to half of its longest over either of these: the node's requests in a second, or the worker's time.
 const MANY_REQUESTS: Range<f64> = 5000.0..7500.0;
 const NEARLY_FULL: Range<f64> = 0.7..0.9;
 /// What a worker's busy time counts for as load, from when it has no need to gather until it has every need.
 const WEIGHT: [f64; 2] = [1.12, 0.86];
 /// Workers that use fewer cores than this, all together, have nothing to gather.
 const HAS_WORK: Range<f64> = 0.1..0.4;
-/// A turn with this much work in it gains little from more, so the window is never longer than that takes to arrive.
+/// That half is never longer than this much work takes to arrive.
 const ENOUGH_WORK: Duration = Duration::from_micros(1000);
-/// A link to a peer writes at most once in so many of the longest windows, at a node that has many requests.
-const WINDOWS_IN_A_BEAT: f64 = 2.5;
+/// With many requests, the window grows to its longest while the workers come to use so many cores. Callers that wait for each
+/// answer seldom give them that much to do.
+const HAS_MUCH_WORK: Range<f64> = 0.4..1.6;
 
 thread_local! {
     static BEAT: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    static LONGEST: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     static WINDOW: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     static TURN_BEGAN: Cell<Option<Instant>> = const { Cell::new(None) };
     static FELL_ASLEEP: Cell<Option<Instant>> = const { Cell::new(None) };
     static TIME_ASLEEP: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
-/// How far apart this worker's syncs should be. A sync costs several times what a packet does.
+/// How far apart this worker's syncs should be. A sync costs several times what a packet does. But in the longest window it
+/// should end before the next turn, or its votes would wait for two.
 pub fn sync_interval() -> Duration {
-    WINDOW.get() * 3 / 2
+    (WINDOW.get() * 3 / 2).min(LONGEST.get() * 3 / 4)
 }
 
 /// How far apart the writes on this worker's links to its peers should be. Each region's votes otherwise take a packet in
-/// every turn. A write waits for it only twice, so it can be longer than the window.
+/// every turn. It is the longest window, at a node that has many requests.
 pub fn beat() -> Duration {
     BEAT.get()
+}
+
+/// The least time between two writes of this thread, on a link that is to write once in each `beat`. Timers do not fire while
+/// the thread rests, so a write that waited for all of the beat would then wait for a window too.
+pub fn spacing(beat: Duration) -> Duration {
+    beat.saturating_sub(WINDOW.get() * 3 / 4).max(beat / 4)
 }
 
 /// Called when the worker has woken.
@@ -92,6 +101,7 @@ pub fn adjust(demand: &Demand, limits: &RangeInclusive<Duration>) {
     } else {
         (3 * now + wanted) / 4
     });
+    LONGEST.set(*limits.end().max(limits.start()));
     BEAT.set(demand.beat(*limits.end()));
 }
 
@@ -112,14 +122,16 @@ impl Demand {
     }
 
     fn beat(&self, longest_window: Duration) -> Duration {
-        longest_window.mul_f64(WINDOWS_IN_A_BEAT * self.has_many_requests())
+        longest_window.mul_f64(self.has_many_requests())
     }
 
     fn window(&self, limits: &RangeInclusive<Duration>) -> Duration {
         let (need, cores) =
             (self.need_to_gather().max(ramp(self.busy, NEARLY_FULL)), self.busy * self.workers as f64);
         let enough = ENOUGH_WORK.div_f64(self.busy.max(0.01));
-        limits.end().mul_f64(need * ramp(cores, HAS_WORK)).min(enough).max(*limits.start())
+        let short = limits.end().mul_f64(need * ramp(cores, HAS_WORK) / 2.0).min(enough);
+        let long = limits.end().mul_f64(self.has_many_requests() * ramp(cores, HAS_MUCH_WORK));
+        short.max(long).max(*limits.start())
     }
 }
 
@@ -129,7 +141,7 @@ mod tests {
 
     fn micros(workers: usize, cores: f64, requests: f64, cpu: f64) -> u128 {
         let [busy, requests_per_second] = [cores, requests].map(|it| it / workers as f64);
-        let limits = Duration::ZERO..=Duration::from_millis(2);
+        let limits = Duration::ZERO..=Duration::from_millis(4);
         Demand { busy, requests_per_second, workers, cpu }.window(&limits).as_micros()
     }
 
@@ -145,7 +157,23 @@ mod tests {
                 .beat(Duration::from_millis(window))
                 .as_millis()
         };
-        assert_eq!([(1500.0, 1.0, 2), (4000.0, 0.0, 2), (4000.0, 1.0, 0)].map(beat), [0, 5, 0]);
+        assert_eq!([(1500.0, 1.0, 4), (4000.0, 0.0, 4), (4000.0, 1.0, 0)].map(beat), [0, 4, 0]);
+    }
+
+    #[test]
+    fn only_many_requests_that_take_several_cores_open_the_longest_window() {
+        let windows =
+            [(5.0, 15_000.0), (0.5, 40_000.0), (5.0, 1000.0)].map(|(cores, it)| micros(8, cores, it, 1.0));
+        assert_eq!(windows, [4000, 2000, 1600]);
+    }
+
+    #[test]
+    fn a_link_whose_beat_is_no_longer_than_the_window_may_write_in_every_turn() {
+        let micros = |(window, beat)| {
+            set(Duration::from_millis(window));
+            spacing(Duration::from_millis(beat)).as_micros()
+        };
+        assert_eq!([(0, 3), (4, 0), (4, 3), (4, 4), (4, 10)].map(micros), [3000, 0, 750, 1000, 7000]);
     }
 
     #[test]

@@ -79,7 +79,7 @@ impl Links {
         let mut live = self.live();
         live.retain(|peer, link| {
             link.decide_on_copies(self.shared.options.copies, are_full);
-            link.session.stream.set_beat(crate::batch_window::beat());
+            link.session.stream.set_beat(crate::batch_window::spacing(crate::batch_window::beat()));
             self.report_large_messages(&link.session);
             let end = if halted {
                 Some("this node's disk failed")

@@ -32,7 +32,8 @@ impl Owners {
         Owners { workers, table, moves: Arc::default() }
     }
 
-    pub(crate) fn of(&self, partition: Partition) -> usize {
+    /// The worker that has a partition just now, or to which it is on its way.
+    pub fn of(&self, partition: Partition) -> usize {
         self.table[partition.index()].load(Relaxed)
     }
 

@@ -63,6 +63,8 @@ pub(crate) struct Meters {
     ticked: Instant,
     /// When the limits were last adjusted, and the thread's processor time then.
     adjusted: (Instant, Duration),
+    /// Its wait for cores until then.
+    waited: Duration,
     expired: Instant,
     stamina: Stamina,
     condition: Condition,
@@ -99,6 +101,7 @@ impl Worker {
             last_read: None,
             ticked: now,
             adjusted: (now, thread_time()),
+            waited: thread_wait(),
             expired: now,
             stamina: Stamina::default(),
             condition: admission.own.look(Condition::of),
@@ -418,7 +421,10 @@ impl Worker {
         }
         let is_calm = !condition.are_links_full
             && self.drivers().all(|driver| driver.look(|host, _| is_untroubled(host)));
-        let load = demand.load().max(load_of_memory(self.fullness()));
+        // A worker whose host takes its core away uses less processor time, and needs help all the more.
+        let waited = span.waited.saturating_sub(std::mem::replace(&mut meters.waited, span.waited));
+        let on_a_core = 1.0 - (span.asleep + waited).div_duration_f64(span.length);
+        let load = Demand { busy: busy.max(on_a_core), ..demand }.load().max(load_of_memory(self.fullness()));
         self.report_load(now, now - then, is_calm.then_some(load));
     }
 

@@ -13,7 +13,7 @@ use quorate_admission::Priority;
 use quorate_call::message::Message;
 use quorate_call::order::{Answer, Errand, Order, misfit};
 use quorate_call::prepare::Action;
-use quorate_call::wire::Stamps;
+use quorate_call::wire::{Stamps, Traced};
 use quorate_call::{errors, invalid, message::splice};
 use quorate_entity::{Outcome, Scope, group_of, pb};
 use quorate_port::Caller;
@@ -31,16 +31,37 @@ use super::{Call, Datastore};
 use crate::auth::Pass;
 use crate::transaction::{Handle, TxnStatus, unguessable};
 
+/// What a [`Request::Call`](quorate_call::wire::Request::Call) has brought.
+pub struct GatewayCall {
+    pub order: Order,
+    /// The call does nothing once the boot clock shows this.
+    pub expires: Instant,
+    pub stamps: Stamps,
+    pub origin: Option<RegionId>,
+    pub traced: Option<Traced>,
+}
+
 impl Datastore {
-    /// Answers a gateway's call, which does nothing once the boot clock shows `expires`.
-    pub async fn serve_gateway(
+    /// Answers a gateway's call.
+    pub async fn serve_gateway(self: &Rc<Self>, call: GatewayCall, pass: Option<&Pass>) -> Answer {
+        match self.other_owner(&call.order) {
+            Some(owner) => self.pass_on(owner, call, pass).await,
+            None => self.serve_gateway_here(call, pass).await,
+        }
+    }
+
+    pub(super) async fn serve_gateway_here(
         self: &Rc<Self>,
-        order: Order,
+        mut call: GatewayCall,
         pass: Option<&Pass>,
-        expires: Instant,
-        stamps: Stamps,
-        origin: Option<RegionId>,
     ) -> Answer {
+        let mut observed = crate::admin::top::observe_step(&call.order, call.traced.take());
+        let answer = observed.trace().scope(self.take_step(call, pass)).await;
+        Answer { spent: observed.end(answer.code()), ..answer }
+    }
+
+    async fn take_step(self: &Rc<Self>, call: GatewayCall, pass: Option<&Pass>) -> Answer {
+        let GatewayCall { order, expires, stamps, origin, .. } = call;
         let Order { method, library, request, step, naming, is_provisional, needs, .. } = order;
         let opens_a_home = step == Step::Read(None);
         let is_provisional =

@@ -19,6 +19,7 @@ mod kept_reads;
 mod lifecycle;
 mod lookup;
 mod ordering;
+mod passed;
 mod read;
 mod read_time;
 mod repeats;
@@ -56,6 +57,7 @@ use tonic::{Code, Status};
 use crate::auth::{Access, Keeper, Pass};
 use crate::metrics::Stopwatch;
 use crate::transaction::{Handle, Table};
+pub(crate) use gateway::GatewayCall;
 pub(crate) use ids::restart_of_counter;
 use read::Wanted;
 pub(crate) use spanning::Kept;
@@ -319,14 +321,9 @@ impl Datastore {
                 let pass = pass.cloned();
                 let execute = move |datastore: Rc<Datastore>| async move {
                     let reply = datastore.execute(call, prepared, pass.as_ref(), None).await?;
-                    // The reply may wait for seconds until its connection's task runs, and charges it to that.
-                    let (router, bytes) = (&datastore.router, reply.bytes().len());
-                    if !method.reads() || bytes <= ORDINARY_BYTES {
-                        return Ok((reply, None));
-                    }
                     let permit =
-                        router.worker().admission().admit(Request::new(Class::Reply, tenant).holding(bytes));
-                    Ok::<_, Status>((reply, Some(permit.await.map_err(|why| refusal(router, why))?)))
+                        if method.reads() { datastore.hold_reply(tenant, &reply).await? } else { None };
+                    Ok::<_, Status>((reply, permit))
                 };
                 self.workers.call(keeper, execute).await?.0
             }
@@ -334,6 +331,16 @@ impl Datastore {
         };
         pass.filter(|_| method.reads()).map_or(Ok(()), |pass| pass.recheck_for_result(is_snapshot_read))?;
         Ok(reply)
+    }
+
+    /// Counts a read's reply that goes to another worker. It may wait for seconds until its connection's task runs, and charges it to that.
+    async fn hold_reply(&self, tenant: Tenant, reply: &Message) -> Result<Option<Permit>, Status> {
+        let (router, bytes) = (&self.router, reply.bytes().len());
+        if bytes <= ORDINARY_BYTES {
+            return Ok(None);
+        }
+        let permit = router.worker().admission().admit(Request::new(Class::Reply, tenant).holding(bytes));
+        permit.await.map(Some).map_err(|why| refusal(router, why))
     }
 
     /// Answers a call, or passes it to the node that holds its transaction.

@@ -2,7 +2,7 @@
 //!
 //! It gives either the answer or nothing. Whatever must wait or fail is left to the general way, which words all errors.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quorate_call::envelope::Part;
@@ -20,20 +20,19 @@ use quorate_worker::Consistency;
 use super::read::join;
 use super::{Datastore, SLIGHT_BYTES, read_time};
 use crate::auth::{Access, Pass};
-use crate::metrics::note_warm_read;
 
 /// A heavier request is decoded only once it has been admitted.
 const MAX_WEIGHT: usize = 64 << 10;
 
 impl Datastore {
-    /// The project and the encoded reply, if the order is a warm read of one of this worker's groups. It waits for no
+    /// The project, the encoded reply and the time that it has taken, if the order is a warm read of one of this worker's groups. It waits for no
     /// admission, so the caller must limit and charge the time that it spends here.
     pub fn read_warm(
         &self,
         order: &Order,
         pass: Option<&Pass>,
         stamps: &Stamps,
-    ) -> Option<(Tenant, Message)> {
+    ) -> Option<(Tenant, Message, Duration)> {
         let &Order { method, library, ref request, .. } = order;
         (order.step == Step::Plain && method.reads() && request.len() <= SLIGHT_BYTES).then_some(())?;
         let (began, project, worker) = (Instant::now(), project_of(method, request)?, self.router.worker());
@@ -43,8 +42,10 @@ impl Datastore {
         let stamp = stamps.iter().find(|(node, _)| *node == self.node.id()).map(|(_, stamp)| *stamp);
         let stamp = stamp.filter(|it| *it != ReadStamp::BARRIER)?;
 
-        let parse =
-            || current_read(method, request, Sender { grant, habits: library.habits(), ..Sender::default() });
+        let parse = || {
+            self.other_owner(order).is_none().then_some(())?;
+            current_read(method, request, Sender { grant, habits: library.habits(), ..Sender::default() })
+        };
         let message = self.kept_reads.borrow_mut().answer((method, library), request, parse, |kept| {
             let reply = worker.read_warm(kept.group, &kept.read, stamp, &mut kept.last)?;
             let (size, replies) = (reply.body.len() + read_time::MAX_BYTES, std::slice::from_ref(reply));
@@ -54,9 +55,8 @@ impl Datastore {
         })?;
         pass.map_or(Ok(()), |pass| pass.recheck_for_result(false)).ok()?;
         self.router.note_answer();
-        note_warm_read(began.elapsed());
         quorate_trace::ledger::note_project(tenant, project);
-        Some((tenant, message))
+        Some((tenant, message, began.elapsed()))
     }
 }
 

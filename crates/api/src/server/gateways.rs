@@ -2,7 +2,7 @@
 //!
 //! A gateway is a client like any other. Its connection takes its turns, its memory is charged, and each of its calls has
 //! its token checked. A warm read is answered as it is read, in the connection's time. The other calls wait for admission,
-//! and run in the connection's own task, and the answers of one round leave in one write.
+//! and run in the connection's own task or at their group's worker. The answers of one round leave in one write.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
@@ -26,7 +26,7 @@ use quorate_port::tasks::Tasks;
 use quorate_port::{Accepted, Arrivals, Backend, HANDSHAKE, body, grpc, rest, turns};
 use quorate_protocol::{ClockName, Host, Instant, Quorum, ReadStamp, ReplicaStatus};
 use quorate_transport::frame::{self, Connection, Inbox, Outbox};
-use quorate_txn::Report;
+use quorate_turn::batch_window;
 use quorate_worker::uptime;
 use rustc_hash::FxHashMap;
 use tokio::net::TcpStream;
@@ -37,6 +37,8 @@ use tonic::{Code, Status};
 
 use super::node::Services;
 use crate::auth::Pass;
+use crate::datastore::GatewayCall;
+use crate::metrics::note_warm_read;
 
 /// Datastore's limit on a request, and room for what the gateway adds.
 const MAX_FRAME_BYTES: usize = body::MAX_BYTES + (1 << 20);
@@ -242,7 +244,7 @@ impl<'a> Conversation<'a> {
                         self.answer_warm(head.number, order, pass.as_ref(), stamps).is_some()
                     }
                     (Some(Request::Ping), _) => {
-                        self.outbox.set_beat(wire::beat_in(rest));
+                        self.outbox.set_beat(batch_window::spacing(wire::beat_in(rest)));
                         false
                     }
                     (Some(Request::Hello(token)), _) => {
@@ -273,23 +275,13 @@ impl<'a> Conversation<'a> {
     fn answer_warm(&self, number: u64, order: &Order, pass: Option<&Pass>, stamps: &Stamps) -> Option<()> {
         let Dispatcher { backend, connection, credit, .. } = self.dispatcher;
         (number != wire::UNANSWERED).then_some(())?;
-        let (tenant, reply) = backend.datastore.read_warm(order, pass, stamps)?;
+        let (tenant, reply, took) = backend.datastore.read_warm(order, pass, stamps)?;
         let charge = connection.clone().admit_reply(tenant, reply.bytes().len()).ok()?;
         credit.note_call(tenant);
         self.dispatcher.note_outcome(Code::Ok);
         charge.succeeded();
-        self.send(
-            number,
-            Reply::Answer(Answer {
-                result: Ok(reply),
-                report: Report::default(),
-                source: None,
-                version: None,
-                refusal: None,
-                spent: None,
-            }),
-            Some(charge),
-        );
+        note_warm_read(took);
+        self.send(number, Reply::Answer(Answer::warm(reply)), Some(charge));
         Some(())
     }
 
@@ -358,7 +350,7 @@ impl<'a> Conversation<'a> {
             (_, Err(why)) => Err(why.clone()),
             (Some(Request::Call { order, expires, stamps, origin, needs, traced }), Ok(charge)) => {
                 let order = Order { needs: needs.unwrap_or_default(), ..order.into_owned() };
-                self.call(order, expires, stamps, origin, traced, charge).await
+                self.call(GatewayCall { order, expires, stamps, origin, traced }, charge).await
             }
             (None, _) => Err(Status::unimplemented(
                 "this node does not understand the gateway. Nothing was done. Upgrade the nodes.",
@@ -381,27 +373,15 @@ impl<'a> Conversation<'a> {
         }
     }
 
-    async fn call(
-        &self,
-        order: Order,
-        expires: Instant,
-        stamps: Stamps,
-        origin: Option<quorate_protocol::RegionId>,
-        traced: Option<wire::Traced>,
-        charge: &mut Charge,
-    ) -> Result<Reply, Status> {
-        let (Dispatcher { backend, connection, credit, .. }, method) = (self.dispatcher, order.method);
+    async fn call(&self, call: GatewayCall, charge: &mut Charge) -> Result<Reply, Status> {
+        let (Dispatcher { backend, connection, credit, .. }, method) = (self.dispatcher, call.order.method);
         let pass = self.pass().await?;
-        let tenant = uploader(project_of(method, &order.request), pass.as_ref());
+        let tenant = uploader(project_of(method, &call.order.request), pass.as_ref());
         charge.bill(tenant);
         credit.note_call(tenant);
         let _committing = method.writes().then(|| connection.begin_commit());
-        let mut observed = crate::admin::top::observe_step(&order, traced);
-        let serving = backend.datastore.serve_gateway(order, pass.as_ref(), expires, stamps, origin);
-        let mut answer = observed.trace().scope(serving).await;
-        let code = answer.result.as_ref().map_or_else(|why| why.0.into(), |_| Code::Ok);
-        answer.spent = observed.end(code);
-        self.dispatcher.note_outcome(code);
+        let answer = backend.datastore.serve_gateway(call, pass.as_ref()).await;
+        self.dispatcher.note_outcome(answer.code());
         if let Ok(reply) = &answer.result {
             // A refusal says that nothing was done, so only the reply of a read may be dropped.
             charge

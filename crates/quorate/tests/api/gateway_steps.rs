@@ -26,9 +26,9 @@ use crate::holding::{lookup, metric};
 const DEMO: [&str; 2] = ["demo", ""];
 
 /// Sends a `Hello`, with what follows it in its frame.
-async fn greet(node: &NodeInfo, rest: impl serde::Serialize) -> (Connection, Reply) {
+async fn greet(node: &NodeInfo, worker: u16, rest: impl serde::Serialize) -> (Connection, Reply) {
     let mut socket = TcpStream::connect(&node.endpoint).await.unwrap();
-    let preface = Preface { version: wire::VERSION, is_encrypted: false, partition: Partition(0) };
+    let preface = Preface { version: wire::VERSION, is_encrypted: false, partition: Partition(worker) };
     socket.write_all(&preface.encode()).await.unwrap();
     let mut connection = Connection::over(socket);
     connection.send(&(Head::of(1), Request::Hello(None), rest)).await.unwrap();
@@ -37,25 +37,29 @@ async fn greet(node: &NodeInfo, rest: impl serde::Serialize) -> (Connection, Rep
 }
 
 /// Connects as a gateway on another machine.
-async fn connect(node: &NodeInfo) -> Connection {
-    greet(node, quorate_protocol::ClockName(!quorate_transport::clock_name().0)).await.0
+async fn connect(node: &NodeInfo, worker: u16) -> Connection {
+    greet(node, worker, quorate_protocol::ClockName(!quorate_transport::clock_name().0)).await.0
 }
 
 /// Bug 1400.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_gateway_that_does_not_name_its_clock_is_refused() {
     let running = Running::start(|_| {}).await;
-    let (_, reply) = greet(&running.nodes[0], ()).await;
+    let (_, reply) = greet(&running.nodes[0], 0, ()).await;
     assert!(matches!(reply, Reply::Refusal(_, why) if why.contains("Upgrade the older one")));
 }
 
-/// The cut-off node still has the group in memory, and is still one of its lease regions.
+/// The cut-off node still has the group in memory, and is still one of its lease regions. One of the two links is that of
+/// a worker which does not own the group.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_read_is_warm_only_while_its_node_holds_a_lease() {
-    let running = Running::start(|options| options.settings = vec!["workers=1".into()]).await;
+async fn a_read_is_warm_on_any_workers_link_but_only_while_its_node_holds_a_lease() {
+    let settings = vec!["workers=2".into(), "min_workers=2".into()];
+    let running =
+        Running::start(|options| (options.partitions, options.settings) = (Some(2), settings)).await;
     let (node, other) = (&running.nodes[0], &Client::plain(&running.nodes[1]));
-    let (mut connection, request) = (connect(node).await, Bytes::from(lookup(&["a"], None).encode_to_vec()));
-    let mut read = async || {
+    let mut links = [connect(node, 0).await, connect(node, 1).await];
+    let request = Bytes::from(lookup(&["a"], None).encode_to_vec());
+    let read = async |connection: &mut Connection| {
         // The node has this machine's clock.
         let (now, elapsed) = (uptime(), Duration::from_millis(600));
         let call = Request::Call {
@@ -80,22 +84,26 @@ async fn a_read_is_warm_only_while_its_node_holds_a_lease() {
     own.commit(None, &[add("a", 1)]).await.unwrap();
     let written = own.lookup(vec![key("a")]).await.unwrap().found;
     let warming = async {
-        while metric(node, "quorate_warm_reads_total").await < Some(3) {
-            assert!(read().await.is_none_or(|found| found == written));
+        for (link, warm_reads) in links.iter_mut().zip([3, 6]) {
+            while metric(node, "quorate_warm_reads_total").await < Some(warm_reads) {
+                assert!(read(link).await.is_none_or(|found| found == written));
+            }
         }
     };
     tokio::time::timeout(Duration::from_secs(60), warming).await.expect("no read was warm");
 
     running.demo.inject(Fault::Dark { region: node.region }).await.unwrap();
     patiently(async || other.commit(None, &[add("a", 1)]).await).await.unwrap();
-    assert_eq!(read().await, None);
+    for link in &mut links {
+        assert_eq!(read(link).await, None);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_takes_no_step_that_is_late_or_early_or_that_names_another_group() {
     let running = Running::start(|_| {}).await;
     let client = Client::plain(&running.nodes[0]);
-    let mut connection = connect(&running.nodes[0]).await;
+    let mut connection = connect(&running.nodes[0], 0).await;
     let mut commit = async |terms: Terms, step: Step, seconds: u64| {
         let transaction_selector =
             Some(TransactionSelector::Transaction(Handle::new(DEMO, terms).to_bytes(DEMO)));
