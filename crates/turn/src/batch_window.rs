@@ -112,6 +112,11 @@ impl Demand {
         self.busy * (WEIGHT[0] + (WEIGHT[1] - WEIGHT[0]) * self.need_to_gather())
     }
 
+    /// How much of the longest window it has because its node has many requests and much work, from 0 to 1.
+    pub fn part_of_longest_window(&self) -> f64 {
+        self.has_many_requests() * ramp(self.busy * self.workers as f64, HAS_MUCH_WORK)
+    }
+
     /// The reasons for a window that more workers would not end, from 0 to 1.
     fn need_to_gather(&self) -> f64 {
         self.has_many_requests().max(self.cpu)
@@ -130,8 +135,7 @@ impl Demand {
             (self.need_to_gather().max(ramp(self.busy, NEARLY_FULL)), self.busy * self.workers as f64);
         let enough = ENOUGH_WORK.div_f64(self.busy.max(0.01));
         let short = limits.end().mul_f64(need * ramp(cores, HAS_WORK) / 2.0).min(enough);
-        let long = limits.end().mul_f64(self.has_many_requests() * ramp(cores, HAS_MUCH_WORK));
-        short.max(long).max(*limits.start())
+        short.max(limits.end().mul_f64(self.part_of_longest_window())).max(*limits.start())
     }
 }
 

@@ -9,6 +9,8 @@ use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
+use crate::batch_window::ramp;
+
 /// A worker's load is the part that it uses of its time, or of the memory that it may give to clients.
 const SPREAD_ABOVE: f64 = 0.72;
 const FOLD_BELOW: f64 = 0.67;
@@ -16,6 +18,8 @@ const FOLD_BELOW: f64 = 0.67;
 const MEAN_OVER: Duration = Duration::from_millis(300);
 /// A worker needs only about this part of the time that another took for the same work, since it is awake anyway.
 const PART_INHERITED: f64 = 0.5;
+/// It needs nearly all if they have the longest batch window, since their turns are few and large already.
+const PART_INHERITED_AT_LONGEST_WINDOW: f64 = 0.9;
 /// A worker that reports such a load twice in a row gets help at once. One such report is a hiccup.
 const FULL: f64 = 0.84;
 /// For how long fewer workers must have been enough.
@@ -49,6 +53,7 @@ pub(crate) struct Spread {
     needed: Instant,
     folded: Option<Instant>,
     relapses: u32,
+    part_inherited: f64,
 }
 
 impl Spread {
@@ -65,11 +70,18 @@ impl Spread {
             needed: now,
             folded: None,
             relapses: 0,
+            part_inherited: PART_INHERITED,
         }
     }
 
     pub fn active(&self) -> usize {
         self.steps[self.step]
+    }
+
+    /// Takes in how much of the longest window an active worker has, from 0 to 1. Only its second half makes a difference.
+    pub fn note_window(&mut self, part: f64) {
+        self.part_inherited =
+            PART_INHERITED + (PART_INHERITED_AT_LONGEST_WINDOW - PART_INHERITED) * ramp(part, 0.5..1.0);
     }
 
     /// Takes in a worker's load during the last span, or `None` if it is in trouble.
@@ -97,7 +109,7 @@ impl Spread {
     /// What each of so many workers would have to do, if they were to take over from the others.
     fn loads_of(&self, count: usize) -> impl Iterator<Item = f64> {
         let of_others = move |worker: usize| self.loads[worker..].iter().step_by(count).skip(1).sum::<f64>();
-        (0..count).map(move |worker| self.loads[worker] + PART_INHERITED * of_others(worker))
+        (0..count).map(move |worker| self.loads[worker] + self.part_inherited * of_others(worker))
     }
 
     fn go_to(&mut self, step: usize, now: Instant) {
@@ -171,6 +183,16 @@ mod tests {
             let changes = Node::of(1..=8).carry(&[load_of_memory(fullness); 8], 5);
             assert!(changes.into_iter().all(|active| 8.0 * fullness < active as f64), "{fullness}");
         }
+    }
+
+    #[test]
+    fn workers_that_have_the_longest_window_fold_only_if_nearly_all_of_their_work_would_fit() {
+        let changes = [0.42, 0.3].map(|load| {
+            let mut node = Node::of(1..=8);
+            node.0.note_window(1.0);
+            node.carry(&[load; 8], 20)
+        });
+        assert_eq!(changes, [vec![], vec![4]]);
     }
 
     #[test]

@@ -425,7 +425,7 @@ impl Worker {
         let waited = span.waited.saturating_sub(std::mem::replace(&mut meters.waited, span.waited));
         let on_a_core = 1.0 - (span.asleep + waited).div_duration_f64(span.length);
         let load = Demand { busy: busy.max(on_a_core), ..demand }.load().max(load_of_memory(self.fullness()));
-        self.report_load(now, now - then, is_calm.then_some(load));
+        self.report_load(now, now - then, is_calm.then_some(load), demand.part_of_longest_window());
     }
 
     /// How much it uses of the memory that each worker has for clients.
@@ -436,8 +436,11 @@ impl Worker {
         of_classes.into_iter().fold(self.snapshots.borrow().fullness(), f64::max)
     }
 
-    fn report_load(&self, now: Instant, span: Duration, load: Option<f64>) {
+    fn report_load(&self, now: Instant, span: Duration, load: Option<f64>, window: f64) {
         let mut spread = self.shared.spread.lock();
+        if self.index < spread.active() {
+            spread.note_window(window);
+        }
         spread.report(now, self.index, span, load);
         if self.shared.active_workers.swap(spread.active(), Relaxed) != spread.active() {
             tracing::debug!(workers = spread.active(), load, "the partitions move");

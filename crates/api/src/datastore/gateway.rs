@@ -46,7 +46,8 @@ impl Datastore {
     pub async fn serve_gateway(self: &Rc<Self>, call: GatewayCall, pass: Option<&Pass>) -> Answer {
         match self.other_owner(&call.order) {
             Some(owner) => self.pass_on(owner, call, pass).await,
-            None => self.serve_gateway_here(call, pass).await,
+            // Every call that is passed on would otherwise have room for this while it waits.
+            None => Box::pin(self.serve_gateway_here(call, pass)).await,
         }
     }
 
