@@ -163,7 +163,7 @@ async fn a_node_takes_no_step_that_is_late_or_early_or_that_names_another_group(
 #[should_panic(expected = "known issue 10906:")]
 async fn known_issue_10906_a_crossed_snapshot_lookup_is_answered_through_an_old_gateway() {
     let running = Running::start(|_| {}).await;
-    let (client, mut connection) = (Client::plain(&running.nodes[0]), connect(&running.nodes[0]).await);
+    let (client, mut connection) = (Client::plain(&running.nodes[0]), connect(&running.nodes[0], 0).await);
     let transfer = async || client.commit(Some(&client.begin().await?), &[add("a", -1), add("b", 1)]).await;
     patiently(&transfer).await.unwrap();
     let shown = patiently(async || client.lookup(vec![key("a")]).await).await.unwrap().found.remove(0);
