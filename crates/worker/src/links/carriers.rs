@@ -15,6 +15,7 @@ use tokio::sync::watch;
 
 use super::Links;
 use super::link::{DOUBTFUL_AFTER, Link};
+use crate::batch_window::spacing;
 
 /// So many workers keep their own connections while they have no beat.
 const FEW_WORKERS: usize = 2;
@@ -69,7 +70,7 @@ impl Link {
         hold(&mut sharing.wants_trunk_for, beat >= SHORTEST_BEAT || workers > FEW_WORKERS);
         let is_relayed = hold(&mut sharing.relayed_for, session.serves_others.swap(false, Relaxed));
         sharing.is_relayed.send_if_modified(|was| std::mem::replace(was, is_relayed) != is_relayed);
-        session.stream.set_beat(if is_relayed { beat.max(SHORTEST_BEAT) } else { beat });
+        session.stream.set_beat(if is_relayed { beat.max(SHORTEST_BEAT) } else { spacing(beat) });
     }
 }
 
