@@ -323,7 +323,7 @@ impl Nodes for Rc<Cluster> {
                             asked.extend(copies.move_on(&full, &asked, now));
                         }
                         if is_over {
-                            *stays = 2 * now.since(began);
+                            (*stays, hedge_at) = (2 * now.since(began), None);
                         }
                         continue;
                     }
