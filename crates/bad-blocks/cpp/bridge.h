@@ -44,6 +44,7 @@ void quorate_copy_manifest(Bytes folder);
 bool quorate_read_disk(Bytes path, uint64_t offset, size_t* length, char* into, void* failure);
 // Adds to a Rust `Vec` of tables.
 void quorate_note_table(void* tables, const TableFacts* facts);
+uint32_t quorate_checksum(Bytes bytes);
 // Appends text to a Rust `String`.
 void quorate_append(void* text, Bytes more);
 }

@@ -9,6 +9,7 @@
 #include <deque>
 #include <memory>
 
+#include "bridge.h"
 #include "check.h"
 #include "db/blob/blob_contents.h"
 #include "rocksdb/advanced_cache.h"
@@ -43,7 +44,7 @@ struct Sealed {
   Sealed(Cache::ObjectPtr object, const Cache::CacheItemHelper* helper)
       : object(object), helper(helper), hash(CurrentHash()) {}
 
-  uint64_t CurrentHash() const { return GetSliceHash64(Contents(object, helper->role)); }
+  uint32_t CurrentHash() const { return quorate_checksum(Lend(Contents(object, helper->role))); }
 
   static void Delete(Cache::ObjectPtr own, MemoryAllocator* allocator) {
     const std::unique_ptr<Sealed> sealed(static_cast<Sealed*>(own));
@@ -62,7 +63,7 @@ struct Sealed {
 
   const Cache::ObjectPtr object;
   const Cache::CacheItemHelper* const helper;
-  const uint64_t hash;
+  const uint32_t hash;
 };
 
 class CheckedCache : public CacheWrapper {

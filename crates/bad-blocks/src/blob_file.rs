@@ -115,5 +115,5 @@ fn record(bytes: &[u8]) -> Option<(&[u8], usize)> {
 
 /// CRC-32C, scrambled as RocksDB stores it.
 fn checksum(bytes: &[u8]) -> [u8; 4] {
-    crc32c::crc32c(bytes).rotate_right(15).wrapping_add(0xa282_ead8).to_le_bytes()
+    crc_fast::crc32_iscsi(bytes).rotate_right(15).wrapping_add(0xa282_ead8).to_le_bytes()
 }

@@ -320,6 +320,13 @@ unsafe extern "C" fn quorate_note_table(tables: &mut Vec<Table>, facts: &TableFa
     tables.push(Table { file, oldest: facts.oldest, newest: facts.newest, has_blobs: facts.has_blobs });
 }
 
+/// The library uses the widest instructions that this processor has, which RocksDB's own hashes do not.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn quorate_checksum(bytes: Bytes) -> u32 {
+    // SAFETY: the caller lends the bytes, and an empty slice of RocksDB's is not null either.
+    crc_fast::crc32_iscsi(unsafe { std::slice::from_raw_parts(bytes.data, bytes.size) })
+}
+
 #[unsafe(no_mangle)]
 unsafe extern "C" fn quorate_append(text: *mut String, more: Bytes) {
     // SAFETY: `text` is a `String` that its owner does not use until the call into C++ has returned.

@@ -16,7 +16,7 @@ pub(crate) fn write(folder: &Path) -> io::Result<()> {
     _ = fs::remove_file(&path);
     let current = fs::read_to_string(folder.join("CURRENT"))?;
     let mut copy = [current.as_bytes(), &fs::read(folder.join(current.trim_end()))?].concat();
-    copy.extend(crc32c::crc32c(&copy).to_le_bytes());
+    copy.extend(crc_fast::crc32_iscsi(&copy).to_le_bytes());
     io::Write::write_all(&mut fs::File::create_new(path)?, &copy)
 }
 
@@ -25,5 +25,5 @@ pub fn read_manifest_copy(folder: &Path, name: &str) -> Option<Vec<u8>> {
     let file = fs::read(folder.join(MANIFEST_COPY)).ok()?;
     let (copy, checksum) = file.split_last_chunk()?;
     let manifest = copy.strip_prefix(format!("{name}\n").as_bytes())?;
-    (crc32c::crc32c(copy).to_le_bytes() == *checksum).then(|| manifest.to_vec())
+    (crc_fast::crc32_iscsi(copy).to_le_bytes() == *checksum).then(|| manifest.to_vec())
 }

@@ -27,7 +27,7 @@ pub fn is_log(start: &[u8]) -> bool {
 
 /// What a header has for a fragment's type and content.
 fn checksum(fragment: &[u8]) -> u32 {
-    crc32c::crc32c(fragment).rotate_right(15).wrapping_add(0xa282_ead8)
+    crc_fast::crc32_iscsi(fragment).rotate_right(15).wrapping_add(0xa282_ead8)
 }
 
 pub struct Records<'a> {

@@ -14,7 +14,7 @@ fn field(number: u32, parts: &[&[u8]]) -> Vec<u8> {
 fn log(records: &[Vec<u8>]) -> Vec<u8> {
     let whole = |record: &Vec<u8>| {
         let fragment = [&[1], &record[..]].concat();
-        let checksum = crc32c::crc32c(&fragment).rotate_right(15).wrapping_add(0xa282_ead8);
+        let checksum = crc_fast::crc32_iscsi(&fragment).rotate_right(15).wrapping_add(0xa282_ead8);
         [&checksum.to_le_bytes()[..], &(record.len() as u16).to_le_bytes(), &fragment].concat()
     };
     records.iter().flat_map(whole).collect()
