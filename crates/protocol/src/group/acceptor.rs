@@ -189,6 +189,7 @@ impl Group {
     fn touch(&mut self, cx: &mut Cx) {
         self.state.acceptor.touched = cx.env.writer.open();
         cx.replica.touched = self.state.acceptor.touched;
+        cx.env.recent.note(cx.replica.touched, self.id);
     }
 
     pub(super) fn promise(&mut self, ballot: Ballot) {
@@ -202,6 +203,7 @@ impl Group {
         self.state.acceptor.highest = self.state.acceptor.highest.max(vote.slot);
         self.touch(cx);
         self.learner.hold_own(&vote);
+        cx.env.backlog.share.earn_by_vote(vote.entry.size());
         cx.env.writer.write(cx.now(), Record::Vote(self.id, vote));
     }
 

@@ -1,14 +1,17 @@
 //! A node checks a gateway's steps as it does a client's calls, so a faulty gateway can harm only its own project.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
+use quorate_call::prepare::NOTE_FIELD;
 use quorate_call::wire::{self, Head, Preface, Reply, Request};
 use quorate_call::{Library, Method, Order};
-use quorate_entity::pb;
 use quorate_entity::pb::commit_request::TransactionSelector;
+use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
+use quorate_entity::{Period, group_of, pb, put_bytes};
 use quorate_lab::{Fault, NodeInfo};
 use quorate_protocol::{NodeId, Partition, ReadStamp, RegionId};
 use quorate_transport::frame::Connection;
@@ -26,9 +29,9 @@ use crate::holding::{lookup, metric};
 const DEMO: [&str; 2] = ["demo", ""];
 
 /// Sends a `Hello`, with what follows it in its frame.
-async fn greet(node: &NodeInfo, rest: impl serde::Serialize) -> (Connection, Reply) {
+async fn greet(node: &NodeInfo, worker: u16, rest: impl serde::Serialize) -> (Connection, Reply) {
     let mut socket = TcpStream::connect(&node.endpoint).await.unwrap();
-    let preface = Preface { version: wire::VERSION, is_encrypted: false, partition: Partition(0) };
+    let preface = Preface { version: wire::VERSION, is_encrypted: false, partition: Partition(worker) };
     socket.write_all(&preface.encode()).await.unwrap();
     let mut connection = Connection::over(socket);
     connection.send(&(Head::of(1), Request::Hello(None), rest)).await.unwrap();
@@ -37,25 +40,29 @@ async fn greet(node: &NodeInfo, rest: impl serde::Serialize) -> (Connection, Rep
 }
 
 /// Connects as a gateway on another machine.
-async fn connect(node: &NodeInfo) -> Connection {
-    greet(node, quorate_protocol::ClockName(!quorate_transport::clock_name().0)).await.0
+async fn connect(node: &NodeInfo, worker: u16) -> Connection {
+    greet(node, worker, quorate_protocol::ClockName(!quorate_transport::clock_name().0)).await.0
 }
 
 /// Bug 1400.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_gateway_that_does_not_name_its_clock_is_refused() {
     let running = Running::start(|_| {}).await;
-    let (_, reply) = greet(&running.nodes[0], ()).await;
+    let (_, reply) = greet(&running.nodes[0], 0, ()).await;
     assert!(matches!(reply, Reply::Refusal(_, why) if why.contains("Upgrade the older one")));
 }
 
-/// The cut-off node still has the group in memory, and is still one of its lease regions.
+/// The cut-off node still has the group in memory, and is still one of its lease regions. One of the two links is that of
+/// a worker which does not own the group.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_read_is_warm_only_while_its_node_holds_a_lease() {
-    let running = Running::start(|options| options.settings = vec!["workers=1".into()]).await;
+async fn a_read_is_warm_on_any_workers_link_but_only_while_its_node_holds_a_lease() {
+    let settings = vec!["workers=2".into(), "min_workers=2".into()];
+    let running =
+        Running::start(|options| (options.partitions, options.settings) = (Some(2), settings)).await;
     let (node, other) = (&running.nodes[0], &Client::plain(&running.nodes[1]));
-    let (mut connection, request) = (connect(node).await, Bytes::from(lookup(&["a"], None).encode_to_vec()));
-    let mut read = async || {
+    let mut links = [connect(node, 0).await, connect(node, 1).await];
+    let request = Bytes::from(lookup(&["a"], None).encode_to_vec());
+    let read = async |connection: &mut Connection| {
         // The node has this machine's clock.
         let (now, elapsed) = (uptime(), Duration::from_millis(600));
         let call = Request::Call {
@@ -80,22 +87,26 @@ async fn a_read_is_warm_only_while_its_node_holds_a_lease() {
     own.commit(None, &[add("a", 1)]).await.unwrap();
     let written = own.lookup(vec![key("a")]).await.unwrap().found;
     let warming = async {
-        while metric(node, "quorate_warm_reads_total").await < Some(3) {
-            assert!(read().await.is_none_or(|found| found == written));
+        for (link, warm_reads) in links.iter_mut().zip([3, 6]) {
+            while metric(node, "quorate_warm_reads_total").await < Some(warm_reads) {
+                assert!(read(link).await.is_none_or(|found| found == written));
+            }
         }
     };
     tokio::time::timeout(Duration::from_secs(60), warming).await.expect("no read was warm");
 
     running.demo.inject(Fault::Dark { region: node.region }).await.unwrap();
     patiently(async || other.commit(None, &[add("a", 1)]).await).await.unwrap();
-    assert_eq!(read().await, None);
+    for link in &mut links {
+        assert_eq!(read(link).await, None);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_takes_no_step_that_is_late_or_early_or_that_names_another_group() {
     let running = Running::start(|_| {}).await;
     let client = Client::plain(&running.nodes[0]);
-    let mut connection = connect(&running.nodes[0]).await;
+    let mut connection = connect(&running.nodes[0], 0).await;
     let mut commit = async |terms: Terms, step: Step, seconds: u64| {
         let transaction_selector =
             Some(TransactionSelector::Transaction(Handle::new(DEMO, terms).to_bytes(DEMO)));
@@ -145,4 +156,35 @@ async fn a_node_takes_no_step_that_is_late_or_early_or_that_names_another_group(
         assert_eq!(commit(terms, step(None, "mailbox"), 4).await, (Code::Ok, Fate::Committed));
     }
     assert_eq!(client.get(None, "mailbox").await.unwrap(), 1);
+}
+
+/// A gateway of `8ca22a63` passes on the note that Go's keys have carried, and does not say that they have.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue 10906:")]
+async fn known_issue_10906_a_crossed_snapshot_lookup_is_answered_through_an_old_gateway() {
+    let running = Running::start(|_| {}).await;
+    let (client, mut connection) = (Client::plain(&running.nodes[0]), connect(&running.nodes[0], 0).await);
+    let transfer = async || client.commit(Some(&client.begin().await?), &[add("a", -1), add("b", 1)]).await;
+    patiently(&transfer).await.unwrap();
+    let shown = patiently(async || client.lookup(vec![key("a")]).await).await.unwrap().found.remove(0);
+    patiently(&transfer).await.unwrap();
+    patiently(async || client.lookup(vec![key("a"), key("b")]).await).await.unwrap();
+
+    let (group, from) = (group_of(&shown.entity.unwrap().key.unwrap()).unwrap(), shown.version as u64);
+    let note = postcard::to_stdvec(&BTreeMap::from([(group, Period { from, until: from + 1 })])).unwrap();
+    let eventual = ConsistencyType::ReadConsistency(ReadConsistency::Eventual.into());
+    let read_options = Some(pb::ReadOptions { consistency_type: Some(eventual) });
+    let mut request = pb::LookupRequest { read_options, ..lookup(&["b"], None) }.encode_to_vec();
+    put_bytes(&mut request, NOTE_FIELD, &[&note]);
+    let call = Request::Call {
+        traced: None,
+        needs: None,
+        origin: None,
+        stamps: Default::default(),
+        order: Cow::Owned(Order::plain(Method::Lookup, Library::Go, request.into())),
+        expires: uptime() + Duration::from_secs(4),
+    };
+    connection.send(&(Head::of(2), call)).await.unwrap();
+    let (2u64, Reply::Answer(answer)) = connection.inbox.next().await.unwrap() else { panic!("no answer") };
+    assert!(answer.result.is_ok(), "known issue 10906: the note passes for a guess");
 }
