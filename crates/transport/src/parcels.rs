@@ -82,8 +82,8 @@ impl Parcels {
         self.posted.notify_one();
     }
 
-    /// Waits for parcels, and takes the first ones, until it has `enough` bytes. It also returns whether those were all.
-    pub async fn take(&self, enough: usize) -> io::Result<(Vec<Parcel>, bool)> {
+    /// Waits for parcels, and takes the first ones, until it has `enough` bytes.
+    pub async fn take(&self, enough: usize) -> io::Result<Vec<Parcel>> {
         loop {
             {
                 let Queue { parcels, bytes, has_overflowed } = &mut *self.queue.lock();
@@ -96,7 +96,7 @@ impl Parcels {
                     taken.push(parcel);
                 }
                 if !taken.is_empty() {
-                    return Ok((taken, parcels.is_empty()));
+                    return Ok(taken);
                 }
             }
             self.posted.notified().await;
@@ -124,10 +124,9 @@ mod tests {
         let parcels = Parcels::default();
         parcels.post(7, parcel(&[b"five", b""]));
         parcels.post(21, parcel(&[b"twenty"]));
-        for (expected, is_all) in [(&[(5, &b"five"[..]), (6, b"")][..], false), (&[(20, b"twenty")], true)] {
-            let (taken, was_all) = parcels.take(1).await.unwrap();
+        for expected in [&[(5, &b"five"[..]), (6, b"")][..], &[(20, b"twenty")]] {
+            let taken = parcels.take(1).await.unwrap();
             assert_eq!(Vec::from_iter(taken.iter().flat_map(Parcel::frames)), expected);
-            assert_eq!(was_all, is_all);
         }
         assert_eq!(parcels.backlog(), 0);
     }

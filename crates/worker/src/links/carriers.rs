@@ -1,8 +1,8 @@
 //! Which connection carries each stream, so that packets do not grow with the partitions or the workers.
 //!
-//! Streams that are on one worker at both ends share the lowest one's connection, which costs nothing. Under load, or with more than
-//! two workers, all streams to a peer share one connection, its *trunk*. That costs a hand-over at each end, since the `relay`
-//! serves it. `journal/speed/one-connection-for-two-machines.md` has the trials.
+//! Streams that are on one worker at both ends share the lowest one's connection, which costs nothing. With more than two workers,
+//! all streams to a peer share one connection, its *trunk*. That costs a hand-over at each end, since the `relay` serves it.
+//! `journal/speed/one-connection-for-two-machines.md` has the trials.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,12 +16,12 @@ use tokio::sync::watch;
 use super::Links;
 use super::link::{DOUBTFUL_AFTER, Link};
 
-/// So many workers keep their own connections while they have no beat.
+/// So many workers keep their own connections, since the relay would cost as much as it saves.
 const FEW_WORKERS: usize = 2;
 /// A trunk has at least this beat, so that all workers' pings share a few packets.
 const SHORTEST_BEAT: Duration = Duration::from_millis(1);
-/// A reason to use the trunk, or the relay, holds for so many inspections. A connection that has been idle begins slowly.
-const HOLDS_FOR: u32 = 15;
+/// A connection leaves the relay when it has served no other worker for so many inspections. Pings come sooner, even late ones.
+const RELAYED_FOR: u32 = 5;
 /// A stream boards a trunk if that then sends at most so many bytes between two inspections, and stays up to a quarter more.
 /// That is 10 MB/s, which fill their packets, and a third of what a connection carries on the longest path.
 const TRUNK_BYTES: usize = 2_000_000;
@@ -33,7 +33,7 @@ pub(super) struct Sharing {
     passengers: BTreeMap<Partition, (Weak<Session>, usize)>,
     /// What its own stream has lately sent between two inspections.
     bytes: usize,
-    wants_trunk_for: u32,
+    wants_trunk: bool,
     relayed_for: u32,
     /// Whether its ordered connection is on the relay.
     pub is_relayed: watch::Sender<bool>,
@@ -54,20 +54,16 @@ impl Sharing {
     }
 }
 
-/// Counts down the inspections since there was a reason, and returns whether it still holds.
-fn hold(left: &mut u32, has_reason: bool) -> bool {
-    *left = if has_reason { HOLDS_FOR } else { left.saturating_sub(1) };
-    *left > 0
-}
-
 impl Link {
     /// Is called at each inspection, with the worker's beat and the number of active workers.
     pub(super) fn tend_sharing(&mut self, beat: Duration, workers: usize) {
         let (session, sharing) = (&self.session, &mut self.sharing);
         sharing.bytes = (sharing.bytes + session.take_bytes_sent()) / 2;
         let workers = workers.max(session.peers_worker.lock().map_or(0, |worker| worker.saturating_add(1)));
-        hold(&mut sharing.wants_trunk_for, beat >= SHORTEST_BEAT || workers > FEW_WORKERS);
-        let is_relayed = hold(&mut sharing.relayed_for, session.serves_others.swap(false, Relaxed));
+        sharing.wants_trunk = workers > FEW_WORKERS;
+        let serves_others = session.serves_others.swap(false, Relaxed);
+        sharing.relayed_for = if serves_others { RELAYED_FOR } else { sharing.relayed_for.saturating_sub(1) };
+        let is_relayed = sharing.relayed_for > 0;
         sharing.is_relayed.send_if_modified(|was| std::mem::replace(was, is_relayed) != is_relayed);
         session.stream.set_beat(if is_relayed { beat.max(SHORTEST_BEAT) } else { beat });
     }
@@ -93,9 +89,7 @@ impl Choice<'_> {
         let suits = self.link.ends().zip(other.ends()).filter(|(ours, theirs)| {
             let is_trunk = !std::mem::replace(&mut self.has_seen_trunk, true);
             ours == theirs
-                || (is_trunk
-                    && sharing.wants_trunk_for > 0
-                    && other.sharing.has_room_for(partition, sharing.bytes))
+                || (is_trunk && sharing.wants_trunk && other.sharing.has_room_for(partition, sharing.bytes))
         });
         if let Some(([our_worker, _], [their_worker, _])) = suits.filter(|_| self.carrier.is_none()) {
             other.sharing.passengers.insert(partition, (Arc::downgrade(session), sharing.bytes));

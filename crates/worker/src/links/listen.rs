@@ -61,7 +61,7 @@ fn unless_spoiled(message: Message) -> io::Result<Message> {
 /// Decodes what the relay has read for a session, and hands that to its partition. It runs there.
 pub(super) async fn unpack(links: &Links, session: &Arc<Session>) -> io::Result<()> {
     loop {
-        let (parcels, is_all) = session.parcels.take(BYTES_PER_TURN).await?;
+        let parcels = session.parcels.take(BYTES_PER_TURN).await?;
         {
             let mut merge = session.merge.lock();
             for (number, frame) in parcels.iter().flat_map(Parcel::frames) {
@@ -72,7 +72,7 @@ pub(super) async fn unpack(links: &Links, session: &Arc<Session>) -> io::Result<
             }
             links.driver().receive(session, merge.drain());
         }
-        if !is_all {
+        if session.parcels.backlog() > 0 {
             tokio::task::yield_now().await;
         }
     }

@@ -108,21 +108,26 @@ fn packets_grow_with_the_peers_and_not_with_the_partitions_or_the_workers() {
             let of_pings = writes(peers, partitions, workers, Duration::ZERO, Duration::from_millis(50));
             assert!((20 * peers..=3 * 20 * peers).contains(&of_pings), "{of_pings} for {workers} workers");
             let of_votes = writes(peers, partitions, workers, BEAT, Duration::from_millis(4));
-            assert!((100 * peers..=201 * peers).contains(&of_votes), "{of_votes} for {workers} workers");
+            assert!(
+                (100 * peers..=201 * peers * if workers == FEW_WORKERS { 2 } else { 1 }).contains(&of_votes),
+                "{of_votes} for {workers} workers"
+            );
         }
     }
 }
 
 #[test]
-fn a_light_load_on_few_workers_crosses_no_thread() {
+fn few_workers_hand_nothing_over() {
     let mut pair = Pair::new(8, [2, 2]);
-    pair.inspect(Duration::ZERO, 3);
-    assert_eq!((pair.carriers(), pair.relayed()), (vec![0, 1], vec![]));
-    pair.inspect(BEAT, 2);
-    pair.inspect(Duration::ZERO, HOLDS_FOR - 1);
-    assert_eq!((pair.carriers(), pair.relayed()), (vec![0], vec![0]));
-    pair.inspect(Duration::ZERO, HOLDS_FOR + 1);
-    assert_eq!((pair.carriers(), pair.relayed()), (vec![0, 1], vec![]));
+    let mut with = |workers| {
+        pair.workers = [workers; 2];
+        pair.inspect(BEAT, RELAYED_FOR + 2);
+        (pair.carriers(), pair.relayed())
+    };
+    assert_eq!(
+        [2, 4, 2, 1].map(&mut with),
+        [(vec![0, 1], vec![]), (vec![0], vec![0]), (vec![0, 1], vec![]), (vec![0], vec![])]
+    );
 }
 
 #[test]
