@@ -68,10 +68,11 @@ impl Env {
     }
 
     /// How many groups may change their lease regions or their leader in the next second, without any need. A fault gives
-    /// every group in use a reason to, just when the cores are short, and every replica pays.
+    /// every group in use a reason to, just when the cores are short, and every replica pays. Nor may they take the place of
+    /// commits that are held back for the links. Script: placement/full_links_ration_changes
     pub(super) fn changes_to_afford(&self) -> u32 {
         let has_room = self.links.vigour == Vigour::HasRoom && !self.backlog.is_coming_back;
-        match has_room && self.can_others_stand_in(true) {
+        match has_room && !self.links.state.is_full() && self.can_others_stand_in(true) {
             true => CHANGES_PER_SECOND,
             false => FEWEST_CHANGES + self.links.proposed / SLOTS_PER_CHANGE,
         }
