@@ -324,7 +324,7 @@ impl Host {
             self.env.backlog.summaries_first_until = Instant::default();
         }
         let mut budget = PageBudget::new(&self.env.settings);
-        shards.iter().for_each(|&shard| budget.charge(&self.replicas[shard]));
+        shards.iter().for_each(|&shard| budget.charge(&self.env, &self.replicas[shard]));
         for &shard in &shards {
             if let Some(replica) = self.replicas.get_mut(shard) {
                 replica.advance_urgent_pulls(&mut self.env, &mut budget);
@@ -350,6 +350,7 @@ impl Host {
         let mut unfinished = self.unfinished.iter().map(|&shard| &self.replicas[shard]);
         self.env.backlog.is_coming_back =
             unfinished.any(|it| has_backlog(it) || it.awaits_summaries(&self.env));
+        self.env.backlog.is_recovering = self.unfinished.iter().any(|&it| self.replicas[it].has_fenced());
         self.env.send_background_fetches();
     }
 

@@ -15,6 +15,7 @@ use tokio::sync::watch;
 
 use super::Links;
 use super::link::{DOUBTFUL_AFTER, Link};
+use crate::batch_window::spacing;
 
 /// So many workers keep their own connections, since the relay would cost as much as it saves.
 const FEW_WORKERS: usize = 2;
@@ -65,7 +66,7 @@ impl Link {
         sharing.relayed_for = if serves_others { RELAYED_FOR } else { sharing.relayed_for.saturating_sub(1) };
         let is_relayed = sharing.relayed_for > 0;
         sharing.is_relayed.send_if_modified(|was| std::mem::replace(was, is_relayed) != is_relayed);
-        session.stream.set_beat(if is_relayed { beat.max(SHORTEST_BEAT) } else { beat });
+        session.stream.set_beat(if is_relayed { beat.max(SHORTEST_BEAT) } else { spacing(beat) });
     }
 }
 
