@@ -58,7 +58,20 @@ Two small changes came with it, and were not timed alone. Quiet connections are 
 
 **On loopback the relay costs what the workers save.** It takes 0.05 cores, and wakes 700 times a second. The gain must come from networks on which a packet is dear. On the real machines the tunnel had 12% of a server, and peers had 57% of the segments that the node sent, so we expect a few percent, and not the largest part of the aim.
 
-**The price** is paid by a node that is idle although it may not fold. With 8 workers that took 0.13 cores, where it had taken 0.095. By default such a node folds, and has no trunk.
+**The price** is paid by a node that has many workers and few requests. By default such a node folds, and has no trunk, so these runs set `min_workers = 8`. Each figure is one run.
+
+| With 8 workers | `99eddadd` | With trunks |
+|---|---|---|
+| An idle node's cores | 0.095 | 0.13 |
+| At 500 writes a second: write p50 / p99, ms | 72 / 253 | 73 / 255 |
+| The same with 1% of loss | 73 / 318 | **97 / 383** |
+| With a dark region | 97 / 438 | 100 / 437 |
+| As it returns | 97 / 276 | 97 / 279 |
+| With one region at 6 Mbit/s | 102 / 287 | 103 / 302 |
+| 64 callers that write 50 KB in turn: MB/s | 37.4; 36.9 | 36.5; 35.9 |
+
+A lost packet holds up all partitions, as it does at a folded node. The demo's kernel cannot see its losses, so no copies were sent. The 50 KB writes overfilled the trunk, and most streams left it, as they should. Their votes still waited for its beat, which cost each write 2 ms.
+
 The first version also used the trunk for two workers that had a beat. Four workers gain no CPU on loopback, so two would lose, and one brief beat could put a light load on the relay. That rule is gone.
 
 ## Under faults
@@ -75,6 +88,6 @@ These are single runs.
 
 - **Gateways' pings.** A gateway's thread that gathers a node's calls on one link still pings each other worker every 300 ms. With 40 such threads and 8 workers, a node answers 930 of those in a second, beside about 8,000 packets of calls. We estimate that at under 1% of a server. A prompt answer could stand in for the ping, but the pong also tells the worker's queue and the shards in which it is behind, and those would be seconds old.
 - **Keep-alives and copies still grow with the partitions,** since each link has its own bulk connections. Keep-alives are about 130 segments a second with their acknowledgements. Copies are sent only while packets are lost.
-- **A new trunk begins slowly.** It needs about three round trips more than eight connections do to reach the peak's rate. We have not measured that, nor a lossy or narrow path with many workers.
+- **A new trunk begins slowly.** It needs about three round trips more than eight connections do to reach the peak's rate. The demo cannot show that.
 - **`idle_ping_factor` stays,** since without it every idle node would wake twice as often. So do `PATIENCE_WHILE_FULL` and the doubled grants. They answer queues of bytes, which fewer packets do not shorten.
 - **Messages are cheap to make.** On a real server the protocol took 5.1% of the machine, decoding and encoding 0.7%, and the transport 0.5%. No function of those had over 0.6%.
