@@ -429,28 +429,3 @@ async fn known_issue_3073_every_read_of_an_aborted_transaction_is_told_the_reaso
     let [first, second] = [&first, &second].map(|error| crate::top::split_id(error).0);
     assert_eq!(first, second, "known issue 3073: only the first is");
 }
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_read_only_transaction_gets_its_read_of_busy_groups() {
-    let rig = crate::open::three_regions(|_| {}).await;
-    let (writer, reader) = (rig.client(Region::UsEast), rig.client(Region::UsWest));
-    let write = async |tally| loop {
-        _ = writer.mark(tally, 1).await;
-    };
-    let tallies = async |transaction: &Bytes| sum(&reader, within(transaction), "Tally", 1..=3).await;
-    let (in_a_row, highest) = (Cell::new(0), Cell::new(0));
-    let reads = eventually("five reads in a row succeed", async || {
-        let Ok(transaction) = begin_read_only(&reader).await else { return false };
-        let first = tallies(&transaction).await.ok();
-        if let Some(first) = first {
-            assert!(highest.replace(first) <= first, "a later transaction was shown an earlier state");
-            assert_eq!(tallies(&transaction).await.unwrap_or(first), first, "it was shown two states");
-        }
-        in_a_row.set(if first > Some(0) { in_a_row.get() + 1 } else { 0 });
-        in_a_row.get() == 5
-    });
-    tokio::select! {
-        _ = join_all((1..=3).cycle().take(18).map(write)) => unreachable!(),
-        () = reads => {}
-    }
-}

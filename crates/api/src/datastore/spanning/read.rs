@@ -9,7 +9,6 @@ use quorate_call::message::{HEADER, Message};
 use quorate_call::{errors, message::splice};
 use quorate_entity::global::GlobalQuery;
 use quorate_entity::{Heed, Period, Read, Reply};
-use quorate_node::{Cut, Error};
 use quorate_protocol::{Footprint, GroupId};
 use quorate_txn::spanning::{self, Checked, Claim, Doubt, States, Watch};
 use quorate_txn::{Reads, Seen};
@@ -90,9 +89,7 @@ impl Call<'_> {
     ) -> Result<Bytes, Status> {
         spanning::check_width(reads.len()).map_err(errors::invalid)?;
         let how = self.consistency_of(handle).await?;
-        let make = async |is_provisional, snapshots: &[(GroupId, SnapshotId)], cut: Option<u64>| {
-            let how = cut.map_or(how, Consistency::At);
-            let explain = |error: Error| if cut.is_some() { error.of_a_cut() } else { error };
+        let make = async |is_provisional, snapshots: &[(GroupId, SnapshotId)]| {
             // Neither the past nor what has been checked already needs a check.
             let is_new = how == Consistency::Current && snapshots.is_empty();
             let (seen, kept) = (RefCell::new(Reads::default()), RefCell::new(Kept::new(self.router)));
@@ -111,8 +108,8 @@ impl Call<'_> {
                 };
                 let how = self.version_shown(handle, group).map_or(how, Consistency::At);
                 let request = self.stamped(ReadRequest::new(group, how, snapshot, read.clone()));
-                let answer = self.router.read(request, self.deadline).await;
-                let (mut reply, taken) = answer.map_err(|error| errors::failed_harmlessly(explain(error)))?;
+                let (mut reply, taken) =
+                    self.router.read(request, self.deadline).await.map_err(errors::failed_harmlessly)?;
                 if is_new && reply.needs_room.is_some() {
                     taken.into_iter().for_each(|snapshot| self.router.drop_snapshot(snapshot));
                 } else if is_new {
@@ -147,10 +144,9 @@ impl Call<'_> {
                         .map(|(group, read)| Some((*group, checked_snapshot(open, *group, read)?)));
                     handle.read_only.then(|| each.collect::<Option<Vec<_>>>())?
                 });
-            make(false, &snapshots?, None).await.ok()
+            make(false, &snapshots?).await.ok()
         };
-        let make = async |is_provisional, cut| make(is_provisional, &[], cut).await;
-        self.read_and_check(handle, Some(reads.len()), stay, make).await
+        self.read_and_check(handle, stay, async |is_provisional| make(is_provisional, &[]).await).await
     }
 
     /// The version at which a transaction with a `read_time` has read a group before.
@@ -193,7 +189,7 @@ impl Call<'_> {
             let earlier = watches.rfind(|watch| handle.read_only && watch.scope == query.scope());
             gather(Some(earlier?.clone())).await.ok()
         };
-        self.read_and_check(handle, None, stay, async |_, _| gather(None).await.map_err(global::failed)).await
+        self.read_and_check(handle, stay, async |_| gather(None).await.map_err(global::failed)).await
     }
 
     fn only_reply(&self, reply: Reply, how: Consistency) -> Result<(Message, Period), Status> {
@@ -223,26 +219,13 @@ impl Call<'_> {
         all.into_iter().map(|it| it.ok().filter(|it| matches!(it, Checked::Holds { .. }))).collect()
     }
 
-    /// A time that covers states with this period, if one can be closed.
-    async fn time_of_cut(&self, period: Period) -> Result<Option<u64>, Status> {
-        Ok(match self.router.cut_for(period, self.deadline).await.map_err(errors::failed_harmlessly)? {
-            Cut::Needless => Some(period.until),
-            Cut::At(time) => Some(time),
-            Cut::TooFarAhead => None,
-        })
-    }
-
     /// Returns the encoded reply that `make` has read, once it is known to fit all other reads of the transaction. `make` is told whether
     /// those are provisional. But first `stay` may give a reply that needs no check.
-    ///
-    /// Busy groups could fail the check for ever. So if the first read of a read-only transaction is of so many `groups`, it is made
-    /// again only once, at the time of a [`Cut`]. Later reads check it from the first attempt on, which covers the cut's states too.
     async fn read_and_check(
         &self,
         handle: Handle,
-        groups: Option<usize>,
         stay: impl AsyncFnOnce(&[Claim]) -> Option<Shown>,
-        make: impl AsyncFn(bool, Option<u64>) -> Result<Shown, Status>,
+        make: impl AsyncFn(bool) -> Result<Shown, Status>,
     ) -> Result<Bytes, Status> {
         let (key, table) = (self.key(handle), self.transactions);
         let lock = table.borrow_mut().touch(key, uptime()).map(|open| open.held.first_read.clone());
@@ -250,11 +233,9 @@ impl Call<'_> {
         let _alone = lock.lock().await;
         let earlier = table.borrow_mut().touch(key, uptime()).map(|open| {
             open.spans = true;
-            (open.reads.claims(), open.is_provisional, open.held.snapshot.is_some())
+            (open.reads.claims(), open.is_provisional)
         });
-        let Some((earlier, is_provisional, has_snapshot)) = earlier else {
-            return Err(self.refuse_read(handle).await);
-        };
+        let Some((earlier, is_provisional)) = earlier else { return Err(self.refuse_read(handle).await) };
         let renew = |group, slot| {
             table.borrow_mut().touch(key, uptime()).into_iter().for_each(|open| open.reads.renew(group, slot))
         };
@@ -263,17 +244,8 @@ impl Call<'_> {
         let lacks_time = |period| self.time_within(period, Consistency::Current, 0).is_none();
         // A close may take longer than a check. That harms only a transaction that would not be aborted by a later change anyway.
         let may_close_at_once = earlier.is_empty() && !handle.read_only;
-        let may_cut = earlier.is_empty() && handle.read_only && !has_snapshot;
-        let (attempt, before_cut) = (Cell::new(None::<(Period, Reads)>), Cell::new(None));
         let make = async || {
-            if let Some((period, seen)) = attempt.take()
-                && let Some(time) = self.time_of_cut(period).await?
-            {
-                before_cut.set(Some(seen));
-                return make(is_provisional, Some(time)).await;
-            }
-            let ((message, period, kept), seen) = make(is_provisional, None).await?;
-            attempt.set((may_cut && Some(seen.groups.len()) == groups).then(|| (period, seen.clone())));
+            let ((message, period, kept), seen) = make(is_provisional).await?;
             let is_one_query = seen.watches.len() == 1 && seen.groups.is_empty();
             checker
                 .to_close
@@ -288,8 +260,7 @@ impl Call<'_> {
             shown => shown,
         };
         if let Some(((message, period, kept), seen)) = shown {
-            let (mut body, before_cut) = (body_of(message), before_cut.take());
-            let (is_present, seen) = (is_present && before_cut.is_none(), before_cut.unwrap_or(seen));
+            let mut body = body_of(message);
             // A lookup in a transaction that writes goes without a time, since the wait would give its rivals longer to abort it.
             let wants_time = is_present && (handle.read_only || !seen.watches.is_empty());
             let is_dated = checker.holds_then.get()

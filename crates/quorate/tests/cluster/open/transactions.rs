@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use quorate_lab::Fault;
 use quorate_lab::Region::{EuEast, EuWest, UsEast, UsWest};
 use tokio::time::timeout;
@@ -12,7 +13,7 @@ use crate::build::increment;
 use crate::client::{key, pb, upsert};
 use crate::divergence::{TALLY, plant, with_one_mark};
 use crate::rig::{eventually, metric};
-use crate::spanning::set;
+use crate::spanning::{set, sum};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "known issue 3070:")]
@@ -32,6 +33,35 @@ async fn known_issue_3070_a_stopped_group_keeps_no_other_locked() {
     let outcome = client.commit(Some(transaction), vec![set("Other", 1, 2)]).await;
     drop(rig);
     outcome.expect("known issue 3070: it is locked");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue 2283:")]
+async fn known_issue_2283_a_read_only_transaction_gets_its_read_of_busy_groups() {
+    let rig = three_regions(|_| {}).await;
+    let (writer, reader) = (rig.client(UsEast), rig.client(UsWest));
+    let write = async |tally| loop {
+        _ = writer.mark(tally, 1).await;
+    };
+    let read = async || {
+        let mode = Some(pb::transaction_options::Mode::ReadOnly(Default::default()));
+        let transaction = reader.begin_with(pb::TransactionOptions { mode }).await?;
+        sum(&reader, pb::read_options::ConsistencyType::Transaction(transaction), "Tally", 1..=3).await
+    };
+    let starves = ever(async |_| {
+        for _ in 0..3 {
+            if !read().await.is_err_and(|it| it.code() == Code::Aborted) {
+                return false;
+            }
+        }
+        true
+    });
+    let starves = tokio::select! {
+        _ = join_all((1..=3).cycle().take(18).map(write)) => unreachable!(),
+        starves = starves => starves,
+    };
+    drop(rig);
+    assert!(!starves, "known issue 2283: it was aborted three times in a row");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
