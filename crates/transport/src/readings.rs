@@ -37,10 +37,12 @@ impl Readings {
         let has_run = |last: &Reading| {
             reading.theirs.since(last.theirs) + MAX_LOSS >= reading.asked.since(last.arrived) * 9 / 10
         };
-        if !self.recent.back().is_some_and(has_run) {
+        // A standstill between a ping and its pong shows only between the readings before and after that one.
+        let earlier = self.recent.iter().find(|it| it.arrived >= self.runs_since);
+        if !(self.recent.back().is_some_and(has_run) && earlier.is_some_and(has_run)) {
             self.runs_since = reading.arrived;
         }
-        while self.recent.get(1).is_some_and(|second| reading.arrived.since(second.arrived) >= STAMP_AGE) {
+        while self.recent.get(1).is_some_and(|second| reading.asked.since(second.arrived) >= STAMP_AGE) {
             self.recent.pop_front();
         }
         self.recent.push_back(reading);
@@ -103,5 +105,17 @@ mod tests {
         assert_eq!(seen_after(18_000, 12_000, 21_000), 9000, "it may have stood still since");
         assert_eq!(seen_after(18_100, 22_000, 22_000), 0, "it has");
         assert_eq!(seen_after(19_100, 23_000, 23_000), 900);
+    }
+
+    /// Bug 11704. The second reading is asked for before a standstill of eight seconds, and taken after it.
+    #[test]
+    fn a_ping_that_spans_a_standstill_does_not_hide_it() {
+        let mut readings = Readings::default();
+        let seen =
+            [(7000, 1000, 1000), (7050, 1040, 9050), (7090, 9090, 9090)].map(|(theirs, asked, arrived)| {
+                readings.add(Reading { theirs: at(theirs), asked: at(asked), arrived: at(arrived) });
+                readings.seen_of(Duration::from_secs(60), at(arrived)).as_millis()
+            });
+        assert_eq!(seen, [0; 3]);
     }
 }
