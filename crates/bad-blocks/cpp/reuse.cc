@@ -1,36 +1,36 @@
 #include "reuse.h"
 
 #include <algorithm>
-#include <utility>
 
-#include "db/dbformat.h"
 #include "util/coding.h"
 #include "util/hash.h"
 
 using namespace rocksdb;
 
-void OldBlocks::Note(const Slice& plain, const Slice& packed) {
-  Block& block = blocks_[noted_++ % blocks_.size()];
-  block.size = plain.size(), block.hash = GetSliceHash64(plain);
-  block.packed.clear();
-  PutVarint64(&block.packed, plain.size());
-  block.packed.append(packed.data(), packed.size());
-
-  Slice rest = plain;
-  uint32_t shared = 0, key = 0, value = 0;
-  is_entered_ = !(GetVarint32(&rest, &shared) && GetVarint32(&rest, &key) && GetVarint32(&rest, &value) &&
-                  kNumInternalBytes <= key && key <= rest.size());
-  if (!is_entered_) first_key_.assign(rest.data(), key - kNumInternalBytes);
+void OldBlocks::NoteUnpacked(CompressionType type, const Slice& plain, const Slice& packed) {
+  if (!next_) return;
+  Odds& odds = OddsOf(type);
+  if (odds.luck == 0 && odds.unpacked++ % kTriedAmong >= kTried) return;
+  odds.luck = std::max(odds.luck - 1, 0);
+  next_->type = type, next_->size = plain.size(), next_->hash = GetSliceHash64(plain);
+  next_->packed.clear();
+  PutVarint64(&next_->packed, plain.size());
+  next_->packed.append(packed.data(), packed.size());
 }
 
-bool OldBlocks::Enters(const Slice& user_key) {
-  return !is_entered_ && (is_entered_ = user_key.compare(first_key_) >= 0);
+void OldBlocks::Enter(OldBlock& next) {
+  entered_ = next.type;
+  std::swap(blocks_[count_++ % blocks_.size()], next);
+  next.type = kNoCompression;
 }
 
 // Two contents with one hash would fail the check of the new table, which is read back.
-const std::string* OldBlocks::Find(const Slice& plain) const {
-  for (const Block& block : blocks_) {
-    if (block.size == plain.size() && block.hash == GetSliceHash64(plain)) return &block.packed;
+const std::string* OldBlocks::Find(CompressionType type, const Slice& plain) {
+  for (const OldBlock& block : blocks_) {
+    if (block.type == type && block.size == plain.size() && block.hash == GetSliceHash64(plain)) {
+      OddsOf(type).luck = std::min(OddsOf(type).luck + kWorthOfAReuse, kMaxLuck);
+      return &block.packed;
+    }
   }
   return nullptr;
 }
@@ -43,8 +43,8 @@ class Noting : public DecompressorWrapper {
 
   Status DecompressBlock(const Args& args, char* plain) override {
     Status status = wrapped_->DecompressBlock(args, plain);
-    if (status.ok() && args.compression_type == kZSTD && OldBlocks::Mine().is_reading) {
-      OldBlocks::Mine().Note(Slice(plain, args.uncompressed_size), args.compressed_data);
+    if (status.ok()) {
+      OldBlocks::Mine().NoteUnpacked(args.compression_type, Slice(plain, args.uncompressed_size), args.compressed_data);
     }
     return status;
   }
@@ -59,10 +59,10 @@ class Reusing : public CompressorWrapper {
 
   Status CompressBlock(Slice plain, char* packed, size_t* size, CompressionType* type,
                        ManagedWorkingArea* area) override {
-    const std::string* old = OldBlocks::Mine().Find(plain);
+    const std::string* old = OldBlocks::Mine().Find(GetPreferredCompressionType(), plain);
     if (!old || old->size() > *size) return wrapped_->CompressBlock(plain, packed, size, type, area);
     std::copy(old->begin(), old->end(), packed);
-    *size = old->size(), *type = kZSTD;
+    *size = old->size(), *type = GetPreferredCompressionType();
     return Status::OK();
   }
 };
@@ -76,12 +76,12 @@ class Manager : public CompressionManagerWrapper {
   std::unique_ptr<Compressor> GetCompressorForSST(const FilterBuildingContext& context, const CompressionOptions& options,
                                                   CompressionType type) override {
     auto own = wrapped_->GetCompressorForSST(context, options, type);
-    return own && type == kZSTD ? std::make_unique<Reusing>(std::move(own)) : std::move(own);
+    return own ? std::make_unique<Reusing>(std::move(own)) : nullptr;
   }
 
   std::shared_ptr<Decompressor> GetDecompressorForTypes(const CompressionType* begin, const CompressionType* end) override {
     auto own = wrapped_->GetDecompressorForTypes(begin, end);
-    return own && std::find(begin, end, kZSTD) != end ? std::make_shared<Noting>(std::move(own)) : own;
+    return own ? std::make_shared<Noting>(std::move(own)) : nullptr;
   }
 };
 

@@ -1,6 +1,6 @@
 // RocksDB's ordinary tables, with these changes: a table with a bad index or filter still opens, a large index is
-// not pinned in memory, a new table has a sieve, one that is compressed with zstd has larger blocks, which compactions reuse,
-// and a compaction can step over blocks that cannot be read. Every other read fails on them as it always did.
+// not pinned in memory, a new table has a sieve, one that is compressed with zstd has larger blocks, and a compaction
+// reuses unchanged blocks, and can step over those that cannot be read. Every other read fails on them as it always did.
 
 #include <algorithm>
 #include <atomic>
@@ -215,16 +215,12 @@ class SkippingIterator : public InternalIterator {
   void SeekToFirst() override {
     passed_.clear();
     status_ = Status::OK();
-    old_blocks_.is_reading = true;
-    entries_->SeekToFirst();
-    old_blocks_.is_reading = false;
+    old_blocks_.Read(block_, [this] { entries_->SeekToFirst(); });
     CheckStep();
   }
   void Next() override {
     passed_.assign(entries_->key().ToStringView());
-    old_blocks_.is_reading = true;
-    entries_->Next();
-    old_blocks_.is_reading = false;
+    old_blocks_.Read(block_, [this] { entries_->Next(); });
     CheckStep();
   }
   // Only subcompactions seek, and they are not used. If one did, a bad block would simply fail it.
@@ -238,7 +234,11 @@ class SkippingIterator : public InternalIterator {
 
   bool Valid() const override { return status_.ok() && entries_->Valid(); }
   Slice key() const override { return entries_->key(); }
-  Slice value() const override { return entries_->value(); }
+  // The merge asks for this when the row's turn has come.
+  Slice value() const override {
+    if (block_.type != kNoCompression) old_blocks_.Enter(block_);
+    return entries_->value();
+  }
   uint64_t write_unix_time() const override { return entries_->write_unix_time(); }
   Status status() const override { return status_; }
 
@@ -313,6 +313,7 @@ class SkippingIterator : public InternalIterator {
   const ReadOptions& options_;
   std::unique_ptr<InternalIterator> entries_;
   OldBlocks& old_blocks_ = OldBlocks::Mine();
+  mutable OldBlock block_;
   // The last key that the compaction has been given, or nothing before the first.
   std::string passed_;
   Status status_;
@@ -346,13 +347,18 @@ InternalIterator* GuardedTable::NewIterator(const ReadOptions& options, const Sl
 class GuardedFactory : public BlockBasedTableFactory {
  public:
   GuardedFactory(const BlockBasedTableOptions& options, std::shared_ptr<const Watcher> watcher)
-      : BlockBasedTableFactory(options), lazy_(Lazy(options)), packed_(Packed(options)), watcher_(std::move(watcher)) {}
+      : BlockBasedTableFactory(options),
+        lazy_(Lazy(options)),
+        light_(Cutting(options, kLZ4Compression)),
+        packed_(Cutting(options, kZSTD)),
+        watcher_(std::move(watcher)) {}
 
   // RocksDB clones the factory whenever one of its settings is changed.
   std::unique_ptr<TableFactory> Clone() const override { return std::make_unique<GuardedFactory>(*this); }
 
   TableBuilder* NewTableBuilder(const TableBuilderOptions& options, WritableFileWriter* file) const override {
     if (options.compression_type == kZSTD) return packed_->NewTableBuilder(options, file);
+    if (options.compression_type == kLZ4Compression) return light_->NewTableBuilder(options, file);
     return BlockBasedTableFactory::NewTableBuilder(options, file);
   }
 
@@ -393,8 +399,8 @@ class GuardedFactory : public BlockBasedTableFactory {
     return std::make_shared<BlockBasedTableFactory>(options);
   }
 
-  static std::shared_ptr<BlockBasedTableFactory> Packed(BlockBasedTableOptions options) {
-    options.flush_block_policy_factory = std::make_shared<PackedBlocks>();
+  static std::shared_ptr<BlockBasedTableFactory> Cutting(BlockBasedTableOptions options, CompressionType type) {
+    options.flush_block_policy_factory = std::make_shared<CompressedBlocks>(type);
     return std::make_shared<BlockBasedTableFactory>(options);
   }
 
@@ -408,7 +414,7 @@ class GuardedFactory : public BlockBasedTableFactory {
            lazy_->NewTableReader(read_options, options, std::move(file), size, table, false).ok();
   }
 
-  std::shared_ptr<BlockBasedTableFactory> lazy_, packed_;
+  std::shared_ptr<BlockBasedTableFactory> lazy_, light_, packed_;
   std::shared_ptr<const Watcher> watcher_;
   std::shared_ptr<Sieve::Family> sieves_ = std::make_shared<Sieve::Family>();
 };

@@ -232,12 +232,17 @@ fn every_blob_that_cannot_be_read_is_found() {
     }
 }
 
-/// The blocks that are packed again take three times the room of the others.
 #[test]
-fn a_compaction_reuses_the_packed_blocks_that_it_has_not_changed() {
+fn a_compaction_reuses_the_blocks_that_it_has_not_changed() {
+    ["kLZ4Compression", "kZSTD"].into_iter().for_each(reuse_blocks);
+}
+
+/// The blocks that are packed again take several times the room of the others.
+fn reuse_blocks(compression: &str) {
     const ROWS: u32 = 4000;
     let (dir, mut options) = (TempDir::new().unwrap(), options(false, Some(&Arc::default())));
-    let packing = "paranoid_file_checks=true;compression=kNoCompression;bottommost_compression=kZSTD";
+    let packing =
+        format!("paranoid_file_checks=true;compression=kNoCompression;bottommost_compression={compression}");
     options = options.get_options_from_string(packing).unwrap();
     let db = open(&options, dir.path()).unwrap();
     let (mut random, mut rows) = (fastrand::Rng::with_seed(1), BTreeMap::new());
@@ -245,7 +250,7 @@ fn a_compaction_reuses_the_packed_blocks_that_it_has_not_changed() {
         db.set_options(&[("bottommost_compression_opts", &format!("{{level={level};enabled=true}}"))])
             .unwrap();
         for number in numbers {
-            let value = Vec::from_iter((0..200).map(|_| random.u8(..4)));
+            let value = random.u64(..).to_be_bytes().repeat(25);
             db.put(number.to_be_bytes(), &value).unwrap();
             rows.insert(number.to_be_bytes().to_vec(), value);
         }
@@ -260,7 +265,7 @@ fn a_compaction_reuses_the_packed_blocks_that_it_has_not_changed() {
     };
     let tight = merge(&mut (0..ROWS).map(|number| 2 * number), 1);
     // A new row, a changed one, and a run of new ones.
-    let few = merge(&mut [301, 2000].into_iter().chain((5001..5100).step_by(2)), -1000);
-    let all = merge(&mut (0..ROWS).step_by(5).map(|number| 2 * number), -1000);
-    assert!(few < tight * 3 / 2 && all > tight * 2, "{tight}, {few}, {all}");
+    let few = merge(&mut [301, 2000].into_iter().chain((5001..5100).step_by(2)), -60_000);
+    let all = merge(&mut (0..ROWS).step_by(5).map(|number| 2 * number), -60_000);
+    assert!(few < tight * 3 / 2 && all > tight * 2, "{compression}: {tight}, {few}, {all}");
 }
