@@ -263,9 +263,9 @@ fn reuse_blocks(compression: &str) {
         assert!(stored.map(|(key, value)| (key.into_vec(), value.into_vec())).eq(rows.clone()));
         db.live_files().unwrap().iter().map(|table| table.size).sum::<usize>()
     };
-    let tight = merge(&mut (0..ROWS).map(|number| 2 * number), 1);
+    let tight = merge(&mut (0..ROWS).map(|number| 2 * number), -1);
     // A new row, a changed one, and a run of new ones.
     let few = merge(&mut [301, 2000].into_iter().chain((5001..5100).step_by(2)), -60_000);
     let all = merge(&mut (0..ROWS).step_by(5).map(|number| 2 * number), -60_000);
-    assert!(few < tight * 3 / 2 && all > tight * 2, "{compression}: {tight}, {few}, {all}");
+    assert!(few < all / 3 && all > 5 * tight, "{compression}: {tight}, {few}, {all}");
 }
