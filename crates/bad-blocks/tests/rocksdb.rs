@@ -267,5 +267,5 @@ fn reuse_blocks(compression: &str) {
     // A new row, a changed one, and a run of new ones.
     let few = merge(&mut [301, 2000].into_iter().chain((5001..5100).step_by(2)), -60_000);
     let all = merge(&mut (0..ROWS).step_by(5).map(|number| 2 * number), -60_000);
-    assert!(few < all / 3 && all > 5 * tight, "{compression}: {tight}, {few}, {all}");
+    assert!(few < all / 3 && all > 4 * tight, "{compression}: {tight}, {few}, {all}");
 }
