@@ -1,6 +1,6 @@
 # Bug 2283: contended groups fail a transaction without a fault
 
-**This bug is open.** It is fixed only in part. A read-only transaction over busy groups is still aborted again and again, and one entity that is written twice aborts every transaction that has queried its kind without an ancestor. No fix for those has been tried yet.
+**This bug is open.** It is fixed only in part. A read-only transaction over busy groups is still aborted again and again, and one entity that is written twice aborts every transaction that has queried its kind without an ancestor. One fix of the first was tried, and [gave wrong answers](bug-12000-a-cut-shows-a-transaction-a-later-commit-alone.md).
 `known_issue_2283_a_read_only_transaction_gets_its_read_of_busy_groups` is expected to fail. It covers the first.
 
 **How it showed.** The independent check's busy bank has three groups, and gets up to twice as many transactions as they take. In calm spells on full cores, a read-only transaction's lookup of all three got `UNAVAILABLE` after 4.3 s, at `960ccf74`.

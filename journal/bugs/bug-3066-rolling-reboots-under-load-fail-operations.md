@@ -14,3 +14,5 @@
 During the reboots, `729cc945` failed 15,537 of 53,861 writes and 34 reads. Today's code failed 9,202 of 53,628 and no read, and 59 writes before any fault. No answer was wrong. Nothing was fixed, so the difference is probably noise.
 
 **The test** of that cause is `the_groups_of_a_leader_that_reboots_are_read_without_a_slot`, in the simulator. The failures themselves take minutes of load near saturation.
+
+**Shorter lists** have since [ended most of the empty entries](../protocol/lists-leave-out-what-the-asker-has.md) after reboots. Calls can still fail near saturation.
