@@ -43,7 +43,7 @@ The script of bug 9053 passes at version 15 even without the fix, because a rise
 
 [Bug 9400](../bugs/bug-9400-a-test-depends-on-the-uptime.md) had failed a whole run of CI. The short runs of the check drew a new seed each time, so one commit could pass and then fail. They now have fixed seeds, and the soak still draws new ones. The tests of known issues stay in CI.
 
-Two failures showed when the suite first ran on the merged fixes. The test of the schema lacked the fields that are not stored. And a waiting call's task had outgrown its size class, so 27,000 calls took 157 MiB where 128 are allowed. The task was made smaller, and they take 124 MiB.
+Two failures showed when the suite first ran on the merged fixes. The test of the schema lacked the fields that are not stored. And a waiting call's task had outgrown its size class, so 27,000 calls took 157 MiB where 128 are allowed. The task was made smaller, and they took 124 MiB. Its largest part still filled 3,760 bytes of a class of 4,096, and two `async fn`s each kept a second copy of the call, of 304 bytes. Without those, they take 114 MiB.
 
 ## Leads that nobody has followed
 

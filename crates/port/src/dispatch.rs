@@ -252,42 +252,49 @@ impl<B: Backend> Dispatcher<B> {
         if self.connection.is_light() { Priority::Normal } else { Priority::Bulk }
     }
 
-    async fn call(&self, mut call: Call<'_, PassOf<B>>, waited: Option<Duration>) -> Result<Message, Status> {
-        let method = call.method;
-        self.shed_if_asked().await;
-        let mut parsed_gql = None;
-        if translate::has_gql(method, &call.request) {
-            let tenant = self.translator(project_of(method, &call.request), call.pass.as_ref())?;
-            let (structured, parsed) =
-                Box::pin(translate::from_gql(&*self.backend, tenant, method, call.request))
-                    .await
-                    .inspect_err(|why| self.note_outcome(why.code()))?;
-            (call.request, parsed_gql) = (structured, Some(parsed));
+    #[allow(clippy::manual_async_fn, reason = "an `async fn` would keep a second copy of the call")]
+    fn call<'a>(
+        &'a self,
+        mut call: Call<'a, PassOf<B>>,
+        waited: Option<Duration>,
+    ) -> impl Future<Output = Result<Message, Status>> {
+        async move {
+            let method = call.method;
+            self.shed_if_asked().await;
+            let mut parsed_gql = None;
+            if translate::has_gql(method, &call.request) {
+                let tenant = self.translator(project_of(method, &call.request), call.pass.as_ref())?;
+                let (structured, parsed) =
+                    Box::pin(translate::from_gql(&*self.backend, tenant, method, call.request))
+                        .await
+                        .inspect_err(|why| self.note_outcome(why.code()))?;
+                (call.request, parsed_gql) = (structured, Some(parsed));
+            }
+            let _committing = method.writes().then(|| self.connection.begin_commit());
+            if method.writes() {
+                call.deadline = self.deadline_of_write(call.deadline, waited).await?;
+            }
+            quorate_trace::with_current(|trace| trace.note_request(&call.request));
+            let (library, read) = (call.caller.library, method.reads().then(|| call.request.clone()));
+            call.delivery.inspect(|it| it.is_examined.set(true));
+            let answer = tokio::select! {
+                biased;
+                // Its client may have cancelled it long ago.
+                () = self.arrivals.far_behind(), if method.writes() => Err(Status::new(
+                    library.code_for_doubt(),
+                    "this node was paused or busy, and cannot tell whether the call has been cancelled meanwhile. The write may have committed.",
+                )),
+                answer = super::sequels::call(&*self.backend, call) => answer,
+            };
+            self.note_outcome(answer.as_ref().map_or_else(Status::code, |_| Code::Ok));
+            let answer = answer.map_err(|why| match read {
+                Some(request) => relay::of_a_read(library, &request, why),
+                None if method == Method::Rollback => errors::of_a_rollback(library, why),
+                None => why,
+            });
+            let Some(parsed) = parsed_gql else { return answer };
+            answer.map(|reply| relay::splice(&[reply.bytes(), &parsed].concat(), None))
         }
-        let _committing = method.writes().then(|| self.connection.begin_commit());
-        if method.writes() {
-            call.deadline = self.deadline_of_write(call.deadline, waited).await?;
-        }
-        quorate_trace::with_current(|trace| trace.note_request(&call.request));
-        let (library, read) = (call.caller.library, method.reads().then(|| call.request.clone()));
-        call.delivery.inspect(|it| it.is_examined.set(true));
-        let answer = tokio::select! {
-            biased;
-            // Its client may have cancelled it long ago.
-            () = self.arrivals.far_behind(), if method.writes() => Err(Status::new(
-                library.code_for_doubt(),
-                "this node was paused or busy, and cannot tell whether the call has been cancelled meanwhile. The write may have committed.",
-            )),
-            answer = super::sequels::call(&*self.backend, call) => answer,
-        };
-        self.note_outcome(answer.as_ref().map_or_else(Status::code, |_| Code::Ok));
-        let answer = answer.map_err(|why| match read {
-            Some(request) => relay::of_a_read(library, &request, why),
-            None if method == Method::Rollback => errors::of_a_rollback(library, why),
-            None => why,
-        });
-        let Some(parsed) = parsed_gql else { return answer };
-        answer.map(|reply| relay::splice(&[reply.bytes(), &parsed].concat(), None))
     }
 
     pub(crate) async fn shed_if_asked(&self) {

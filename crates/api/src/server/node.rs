@@ -158,12 +158,15 @@ impl Backend for Services {
         failed_harmlessly(self.datastore.router().out_of_time())
     }
 
-    async fn call(&self, call: Call<'_, Pass>) -> Result<Message, Status> {
-        if let Some(copies) = self.copies.as_ref().filter(|_| call.method.writes()) {
-            Box::pin(super::copies::admit(copies, call.clone())).await?;
+    #[allow(clippy::manual_async_fn, reason = "an `async fn` would keep a second copy of the call")]
+    fn call(&self, call: Call<'_, Pass>) -> impl Future<Output = Result<Message, Status>> {
+        async move {
+            if let Some(copies) = self.copies.as_ref().filter(|_| call.method.writes()) {
+                Box::pin(super::copies::admit(copies, call.clone())).await?;
+            }
+            let Call { method, caller, request, ref pass, priority, deadline, .. } = call;
+            self.datastore.call(method, caller, request, pass.as_ref(), priority, deadline).await
         }
-        let Call { method, caller, request, pass, priority, deadline, .. } = call;
-        self.datastore.call(method, caller, request, pass.as_ref(), priority, deadline).await
     }
 
     fn watch(&self, request: Bytes, pass: Option<Pass>) -> Changes {
