@@ -10,4 +10,8 @@
 
 **Left to try.** Let one transfer at a time use the room of `Purpose::Freeing` if the node's own copy is larger than that, and abandon it if it runs out. A first page does not tell its state's size, and abandoned pages are garbage too.
 
-The fix of 9156 stays meanwhile, since that bug took down a node that was only half full. This one has no test yet.
+The fix of 9156 stays meanwhile, since that bug took down a node that was only half full.
+
+**A second design** was worked out and not built. Below half of the reserve, copies would get one turn of a quarter of what is free, and another only once that room has come back. It would pass this case, but leave a state of 30 MB stuck. It would also let copies go on at the very moments when a compaction has borrowed the room, which the pause for replaced states is there to prevent.
+
+**The test** is `known_issue_11002_a_full_disk_takes_a_small_state_that_would_free_it`, which is expected to fail.

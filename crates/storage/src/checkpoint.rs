@@ -22,6 +22,7 @@ use quorate_protocol::{GroupId, Shard};
 use rocksdb::WriteBatch;
 
 use crate::damage::{mark, owner};
+use crate::engine::headroom::Claim;
 use crate::engine::layout::{self, Family, Generation, State};
 use crate::engine::pace::Job;
 use crate::engine::reader::{Reach, Tables};
@@ -89,6 +90,8 @@ struct Written {
     cuts: u64,
     /// As in [`Parts::forgotten`].
     forgotten: Vec<(Shard, u64)>,
+    /// The room for its tables.
+    _claim: Claim,
 }
 
 fn write(parts: &Parts, saved_metadata: &mut SavedMetadata, slack: &dyn Fn() -> f64) -> Result<Written> {
@@ -98,7 +101,7 @@ fn write(parts: &Parts, saved_metadata: &mut SavedMetadata, slack: &dyn Fn() -> 
         engine.pacer.rest(Job::Flush);
     };
     let (cut, frozen, bytes, cuts) = engine.write(|| {
-        parts.log.sync_at_cut(|close_frame| {
+        parts.log.sync_at_cut(engine, |close_frame| {
             let mut memories = Vec::from_iter(parts.memories());
             let (cut, bytes) = (close_frame(), parts.usage.note_cut());
             parts.last_cut.store(cut.position, SeqCst);
@@ -110,7 +113,7 @@ fn write(parts: &Parts, saved_metadata: &mut SavedMetadata, slack: &dyn Fn() -> 
 
     let mut shards = Vec::from_iter(frozen.iter().flat_map(|(changes, _)| &changes.shards));
     shards.sort_unstable_by_key(|(shard, _)| **shard);
-    engine.write(|| {
+    let claim = engine.write(|| {
         for captured in frozen.iter().flat_map(|(changes, _)| &changes.to_keep_aside) {
             diverged::keep_aside(&engine.folder, captured.clone().into_view(Reach::Sweep))?;
         }
@@ -135,7 +138,10 @@ fn write(parts: &Parts, saved_metadata: &mut SavedMetadata, slack: &dyn Fn() -> 
         }
         batch.put(layout::FORMAT, layout::encode(&(parts.version.load(SeqCst), parts.format)));
         batch.put(layout::CUT, layout::encode(&cut));
-        Ok(engine.db.write_without_wal(batch)?)
+        // A table also has an index, which repeats a key of each block, and a filter.
+        let claim = engine.claim(batch.size_in_bytes() as u64 / 2 * 3);
+        engine.db.write_without_wal(batch)?;
+        Ok(claim)
     })?;
 
     let tables = Tables::latest(engine);
@@ -164,10 +170,10 @@ fn write(parts: &Parts, saved_metadata: &mut SavedMetadata, slack: &dyn Fn() -> 
     retired.sweep(parts);
     drop(retired);
     rest();
-    Ok(Written { cut, cuts, forgotten })
+    Ok(Written { cut, cuts, forgotten, _claim: claim })
 }
 
-fn flush(parts: &Parts, &Written { cut, cuts, ref forgotten }: &Written) -> Result<()> {
+fn flush(parts: &Parts, &Written { cut, cuts, ref forgotten, .. }: &Written) -> Result<()> {
     parts.engine.write(|| parts.engine.flush_through(cut))?;
     parts.mended.lock().retain(|_, cuts_before| *cuts_before >= cuts);
     parts.log.segments.retire_before(cut.position);

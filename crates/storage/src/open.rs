@@ -82,7 +82,7 @@ fn reopen(folder: &Folder, tuning: &Tuning, options: &Options, lock: File, marke
         settings::initial(version, folder.bytes().saturating_sub(segments.bytes()), options.cache_bytes);
     // On a full disk, the checkpoint below needs what little there is. The first round of tidying lets compactions have more.
     if settings::is_packed_at(version) && DiskSpace::of(&state)?.size > 0 {
-        tuning.pacer.leave_free(state.clone(), MAX_LEFT_BYTES);
+        tuning.pacer.headroom.leave_free(state.clone(), Some(MAX_LEFT_BYTES));
     }
     let db = DB::open_cf_descriptors(&tuning.state()?, &state, families(tuning, &settings))?;
     let parts = Parts::load(

@@ -202,7 +202,7 @@ impl Parts {
 
     /// Makes all that has been logged durable.
     pub fn sync(&self) -> Result<()> {
-        self.engine.write(|| self.log.sync())?;
+        self.engine.write(|| self.log.sync(&self.engine))?;
         if self.log.synced().saturating_sub(self.last_cut.load(SeqCst)) > self.replayed_bytes.load(SeqCst) {
             self.usage.request_checkpoint();
         }

@@ -160,6 +160,11 @@ pub fn reserve(parts: &Parts, purpose: Purpose, bytes: u64) -> Option<Reservatio
     })
 }
 
+/// Whether the disk has room for the undo rows of any entry, however much that replaces.
+pub fn has_room_for_any_undo(parts: &Parts) -> bool {
+    reserve(parts, Purpose::Growing, MAX_UNDO_BYTES).is_some()
+}
+
 /// Reserves room for the [undo rows](crate::group::undo) of a group's next entry. To `count` their bytes takes long, and is
 /// left out on a disk that has room for any entry's.
 pub fn reserve_for_undo(
@@ -245,6 +250,15 @@ mod tests {
         assert_eq!(measure_for_copies(parts), RoomForCopies::Any);
         note_second_copy(parts, 1 << 60);
         assert_eq!(measure_for_copies(parts), RoomForCopies::None);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue 11002:")]
+    fn known_issue_11002_a_full_disk_takes_a_small_state_that_would_free_it() {
+        let (dir, parts) = &crate::open::for_test(1);
+        // Others may use the same disk, so this is well between the limits for keeping up and for freeing.
+        parts.room.set_reserve(DiskSpace::of(dir.path()).unwrap().free * 4);
+        assert_ne!(measure_for_copies(parts), RoomForCopies::None, "known issue 11002: it asks for no state");
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 pub mod backlog;
 pub mod gathering;
+pub mod headroom;
 pub mod layout;
 pub mod manifest;
 pub mod pace;
@@ -380,7 +381,7 @@ mod tests {
             (Folder(dir.path().into()), Options { shards: 1, partitions: 1, cache_bytes: 0 });
         let parts = open::open(&folder, &Tuning::new(&options), &options).unwrap().0;
         let engine = &parts.engine;
-        engine.pacer.leave_free(folder.state(), u64::MAX);
+        engine.pacer.headroom.leave_free(folder.state(), Some(u64::MAX));
         // Two tables of rows bring an ordinary compaction about too.
         for round in 0..4 {
             engine.db.put_cf(engine.family(Family::Rows), [1; 20], [round; 500]).unwrap();
@@ -391,7 +392,7 @@ mod tests {
                 "{failure}"
             );
         }
-        engine.pacer.leave_free(folder.state(), 0);
+        engine.pacer.headroom.leave_free(folder.state(), Some(0));
         while engine.compact(Family::Rows, &[0], &[2], Blobs::AsUsual).is_err() {
             engine.check_writable().unwrap();
         }

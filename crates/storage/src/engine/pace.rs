@@ -5,15 +5,17 @@
 //! falls behind, so pacing never makes a write wait. `journal/storage/the-steady-state.md` has the figures.
 //!
 //! A compaction's new tables take room beside the old ones until it ends. It gives up rather than take the last of the disk, which
-//! the log and the checkpoints need.
+//! [the log and the checkpoints need](super::headroom).
 
 use std::cell::Cell;
-use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quorate_bad_blocks::Course;
 pub use quorate_bad_blocks::Job;
+
+use super::headroom::Headroom;
 
 /// The usual allowance is this share of the cores, and at least so much of one.
 const SHARE_OF_CORES: f64 = 1.0 / 16.0;
@@ -28,8 +30,7 @@ const MAX_REST: Duration = Duration::from_millis(100);
 pub struct Pacer {
     /// By [`Job`].
     allowances: [Mutex<Allowance>; 2],
-    /// A folder, and how many bytes compactions leave free on its disk.
-    left_free: Mutex<Option<(PathBuf, u64)>>,
+    pub headroom: Arc<Headroom>,
 }
 
 #[derive(Default)]
@@ -65,19 +66,10 @@ impl Pacer {
         self.allowances[job as usize].lock().is_urgent
     }
 
-    /// Has compactions give up while less than so many bytes are free on that folder's disk.
-    pub fn leave_free(&self, folder: PathBuf, bytes: u64) {
-        *self.left_free.lock() = Some((folder, bytes));
-    }
-
     /// How a job is to go on with its next write.
     pub fn course(&self, job: Job) -> Course {
-        let is_short = |(folder, bytes): (PathBuf, u64)| {
-            crate::DiskSpace::of(&folder).is_ok_and(|disk| disk.free < bytes)
-        };
-        let left_free = self.left_free.lock().clone();
         match job {
-            Job::Compaction if left_free.is_some_and(is_short) => Course::GiveUp,
+            Job::Compaction if self.headroom.stops_compactions() => Course::GiveUp,
             _ if self.is_urgent(job) => Course::Urgent,
             _ => Course::Usual,
         }

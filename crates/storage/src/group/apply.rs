@@ -1,5 +1,6 @@
 //! Chosen entries become rows.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -132,7 +133,7 @@ struct Decided<'a> {
 /// What came of executing some entries.
 enum Attempt<'a> {
     Decided(Decided<'a>),
-    /// The first of them replaces so much that the earlier rows have to be written ahead.
+    /// The first of them replaces so much that the earlier rows need room of their own, and are written ahead.
     Deferred(GroupLock<'a>, Box<Deferred>),
 }
 
@@ -218,7 +219,7 @@ fn decide<'a>(parts: &'a Parts, advance: &'a Advance, effort: Effort, reach: Rea
         && let Some(foreseen) = forecast::take(forecasts, &view, &catalog)?
     {
         let rows = Reading::new(&view, foreseen.fetched);
-        let Ok(packed) = add_step(&rows, advance, foreseen.packed, Effort::Quick)? else {
+        let Ok(packed) = add_step(parts, &rows, advance, foreseen.packed, Effort::Quick)? else {
             unreachable!("a quick apply has no excess")
         };
         return Ok(Attempt::Decided(Decided::new(lock, advance, packed, Window::default(), foreseen.work)));
@@ -280,7 +281,7 @@ fn execute<'a>(
             false => Execution::of(offered, (&rows, before), catalog, effort, &mut window)?,
         };
         let (count, digest) = (execution.count(), execution.after.digest);
-        match add_step(&rows, advance, Packed::of(execution, &rows, view.record())?, effort)? {
+        match add_step(lock.parts, &rows, advance, Packed::of(execution, &rows, view.record())?, effort)? {
             Ok(packed) => {
                 return Ok(Attempt::Decided(Decided::new(lock, advance, packed, window, Duration::ZERO)));
             }
@@ -298,6 +299,7 @@ fn execute<'a>(
 /// Adds the step of an execution on these `rows`, unless it is confirmed, and deletes the steps that are. Some earlier values may
 /// have to be written first.
 fn add_step(
+    parts: &Parts,
     rows: &Reading,
     advance: &Advance,
     mut packed: Box<Packed>,
@@ -312,18 +314,19 @@ fn add_step(
     if packed.after.head.applied <= confirmed && !undo::may_have_chunks(record) {
         return Ok(Ok(packed));
     }
-    let mut undo_bytes = 0;
-    let made = seal::twice(|| match undo::record(rows, entries, confirmed, effort, keys)? {
-        Undo::Kept(own, steps) if own.is_empty() => Ok(Some((None, steps))),
-        Undo::Kept(own, steps) => {
-            undo_bytes = own.values().flatten().map(|chunk| chunk.len() as u64).sum();
-            Ok(Some((Some(repack(record, &[&packed.write], own)?), steps)))
-        }
-        Undo::Deferred(found) => {
-            excess = Some(found);
-            Ok(None)
-        }
-    })?;
+    let (mut undo_bytes, is_cramped) = (0, LazyCell::new(|| !room::has_room_for_any_undo(parts)));
+    let made =
+        seal::twice(|| match undo::record(rows, entries, confirmed, effort, keys, &|| *is_cramped)? {
+            Undo::Kept(own, steps) if own.is_empty() => Ok(Some((None, steps))),
+            Undo::Kept(own, steps) => {
+                undo_bytes = own.values().flatten().map(|chunk| chunk.len() as u64).sum();
+                Ok(Some((Some(repack(record, &[&packed.write], own)?), steps)))
+            }
+            Undo::Deferred(found) => {
+                excess = Some(found);
+                Ok(None)
+            }
+        })?;
     rows.check()?;
     let Some((write, steps)) = made.filter(|_| keys.is_sound()) else {
         return excess.map(Err).ok_or_else(seal::broken);

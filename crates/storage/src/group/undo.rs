@@ -47,6 +47,8 @@ const FULL_STEP_BYTES: usize = 4 << 20;
 const MAX_TINY_BYTES: usize = 128;
 /// One write adds no more than about this much in such chunks.
 const MAX_PIECE_BYTES: usize = 16 << 20;
+/// Where room may be lacking, an apply adds no more than this without asking for it.
+const MAX_UNASKED_BYTES: usize = 1 << 20;
 /// One write deletes at most so many chunks, and reads about so many bytes of them, beyond twice what it adds.
 const MAX_TRIMMED: u64 = 256;
 const MAX_TRIMMED_BYTES: usize = 1 << 20;
@@ -302,13 +304,15 @@ pub enum Undo {
     Deferred(Excess),
 }
 
-/// Adds the step of the entries that make these `changes` to the `rows`, and deletes steps that are confirmed.
+/// Adds the step of the entries that make these `changes` to the `rows`, and deletes steps that are confirmed. `is_cramped`
+/// says whether the disk may lack room for an entry's earlier values.
 pub fn record(
     rows: &Reading,
     entries: &[Entry],
     confirmed: Slot,
     effort: Effort,
     changes: &ChangedKeys,
+    is_cramped: &dyn Fn() -> bool,
 ) -> Result<Undo> {
     let (view, mut own) = (rows.view, Changes::new());
     let State { head, log_digest, digest, .. } = view.record().state;
@@ -339,7 +343,9 @@ pub fn record(
                 }
                 value => value.map_or(Earlier::Absent, Earlier::Value),
             };
-            if added > MAX_PIECE_BYTES && effort == Effort::Long {
+            if effort == Effort::Long
+                && (added > MAX_PIECE_BYTES || (added > MAX_UNASKED_BYTES && is_cramped()))
+            {
                 let keys = Vec::from_iter(keys().map(|(key, _)| key.to_vec())).into_iter();
                 return Ok(Undo::Deferred(Excess { digest, keys, chunks: 0, inline: Inline::default() }));
             }

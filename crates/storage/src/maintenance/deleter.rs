@@ -47,6 +47,14 @@ impl PacedDeleter {
         Ok(true)
     }
 
+    /// Frees all deleted files at once.
+    pub fn free_all(&mut self) {
+        // A folder's time is too coarse to show every deletion.
+        self.listed = None;
+        let _ = self.look();
+        self.deleted.clear();
+    }
+
     /// Deletes a file that is not RocksDB's. Its name goes now, and its space a piece at a time.
     pub fn delete(&mut self, path: PathBuf) -> io::Result<()> {
         let file = open_counted(path.clone());

@@ -97,6 +97,7 @@ pub struct Background {
 impl Background {
     pub fn start(parts: &Arc<Parts>, cache: Arc<CacheBudget>, cache_bytes: usize) -> Result<Background> {
         let deleter = Arc::new(Mutex::new(PacedDeleter::new(parts.engine.folder.state())));
+        parts.engine.pacer.headroom.take_back_from(&deleter);
         let mut maintenance = Maintenance {
             parts: parts.clone(),
             deleter: deleter.clone(),
@@ -331,6 +332,9 @@ impl Maintenance {
         let is_busy =
             is_written || self.gathering.is_on || is_transferring || is_pinned || is_trimming || lacks_room;
         let is_compacting = parts.engine.is_compacting();
+        if lacks_room {
+            parts.engine.delete_abandoned_tables();
+        }
         if !is_compacting && parts.engine.has_leftovers() {
             parts.usage.request_checkpoint();
         }

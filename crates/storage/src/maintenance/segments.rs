@@ -102,10 +102,14 @@ impl Maintenance {
         self.free_bytes = free;
         // Some file systems do not say.
         self.disk_bytes = Some(size).filter(|&bytes| bytes > 0).unwrap_or(u64::MAX);
-        // RocksDB would never delete the unfinished blob file of a compaction that gives up (bug 5841).
-        if parts.engine.is_packed() && self.disk_bytes < u64::MAX {
-            let left = space::left_by_compactions(free, || parts.engine.unlisted_bytes());
-            parts.engine.pacer.leave_free(parts.engine.folder.state(), left);
+        if self.disk_bytes < u64::MAX {
+            let lent = || self.deleter.lock().held() + parts.engine.unlisted_bytes();
+            // RocksDB would never delete the unfinished blob file of a compaction that gives up (bug 5841).
+            let left = parts
+                .engine
+                .is_packed()
+                .then(|| space::left_by_compactions(free, lent, self.space.sizes.unmerged));
+            parts.engine.pacer.headroom.leave_free(parts.engine.folder.state(), left);
         }
         Ok(())
     }
@@ -174,7 +178,9 @@ impl Maintenance {
         if log.usual_frame_bytes() > LARGE_FRAME_BYTES {
             return Ok(Rest::until_woken(Duration::ZERO));
         }
+        let claim = parts.engine.claim(size);
         let spare = log.segments.fill_spare(size)?;
+        drop(claim);
         parts.engine.write(|| Ok(log.segments.extend_with(&spare, size)?))?;
         Ok(Rest::exactly(Duration::ZERO))
     }

@@ -37,10 +37,14 @@ pub fn room_for_log(log: u64, used: u64, free: u64) -> u64 {
     (log + free).saturating_sub((size / 4).max(SMALL_DISK_FREE_BYTES.min(size / 3))).max((log + free) / 16)
 }
 
-/// What compactions leave of the room that is `free`, or that they have taken for the moment. They may always use most of it, since
-/// nothing else can free any.
-pub fn left_by_compactions(free: u64, taken: impl FnOnce() -> u64) -> u64 {
-    if free / 4 < MAX_LEFT_BYTES { ((free + taken()) / 4).min(MAX_LEFT_BYTES) } else { MAX_LEFT_BYTES }
+/// What compactions leave of the room that is `free`, or that is `lent` for the moment. They may always use most of it, since nothing
+/// else can free any. All that is `unmerged` may have to go in one compaction, so they may use twice as much as that too.
+pub fn left_by_compactions(free: u64, lent: impl FnOnce() -> u64, unmerged: u64) -> u64 {
+    if free / 4 >= MAX_LEFT_BYTES {
+        return MAX_LEFT_BYTES;
+    }
+    let room = free + lent();
+    (room / 4).min(room.saturating_sub(2 * unmerged)).min(MAX_LEFT_BYTES)
 }
 
 #[cfg(test)]
@@ -60,11 +64,12 @@ mod tests {
     }
 
     #[test]
-    fn compactions_leave_a_quarter_of_the_room_that_they_found() {
+    fn compactions_leave_a_quarter_of_the_room_that_they_found_unless_they_need_it() {
         assert_eq!(
-            [(400, 0), (100, 300), (4, 0)].map(|(free, taken)| left_by_compactions(free, || taken)),
+            [(400, 0), (100, 300), (4, 0)].map(|(free, taken)| left_by_compactions(free, || taken, 0)),
             [100, 100, 1]
         );
-        assert_eq!(left_by_compactions(400 << 30, || unreachable!()), MAX_LEFT_BYTES);
+        assert_eq!(left_by_compactions(400 << 30, || unreachable!(), 0), MAX_LEFT_BYTES);
+        assert_eq!([150, 180, 300].map(|unmerged| left_by_compactions(400, || 0, unmerged)), [100, 40, 0]);
     }
 }

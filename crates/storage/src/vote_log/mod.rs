@@ -28,6 +28,7 @@ use record::{Logged, Position};
 use segments::{SegmentLog, SegmentWriter};
 use serde::{Deserialize, Serialize};
 
+use crate::engine::Engine;
 use crate::{Error, Result};
 
 /// Most records are shorter than this, and are read with one system call.
@@ -178,14 +179,14 @@ impl VoteLog {
         queue.waiting.push_back((start, bytes));
     }
 
-    /// Makes all earlier records durable.
-    pub fn sync(&self) -> Result<()> {
-        self.sync_at_cut(|cut| _ = cut())
+    /// Makes all earlier records durable. Their room on the disk is claimed from the `engine`.
+    pub fn sync(&self, engine: &Engine) -> Result<()> {
+        self.sync_at_cut(engine, |cut| _ = cut())
     }
 
     /// Runs `around`, which must once call the function that it is given. That call closes the open frame. When
     /// this returns, the records before the call are durable, and all later ones lie beyond the [`Cut`].
-    pub fn sync_at_cut<T>(&self, around: impl FnOnce(&dyn Fn() -> Cut) -> T) -> Result<T> {
+    pub fn sync_at_cut<T>(&self, engine: &Engine, around: impl FnOnce(&dyn Fn() -> Cut) -> T) -> Result<T> {
         let mut writer = self.writer.lock();
         writer.failure.clone().map_or(Ok(()), Err)?;
         let start = self.open_frame.load(SeqCst);
@@ -200,6 +201,7 @@ impl VoteLog {
             Cut { salt: self.salt, run: self.run, position: self.open_frame.load(SeqCst) }
         });
         if end.get() > start + HEADER_BYTES {
+            let _claim = engine.claim(end.get() - start);
             let written = self.write_frame(&mut writer, start, end.get()).map_err(Error::from);
             written.inspect_err(|error| writer.failure = Some(error.clone()))?;
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use quorate_entity::due::{Finding, List, Policies, Policy};
 use quorate_entity::{Catalog, pb, timestamp};
-use quorate_protocol::{Advance, Confirmed, Disk, Effort, Entry, Slot, Undo};
+use quorate_protocol::{Advance, Confirmed, Disk, Effort, Entry, Undo};
 use quorate_storage::{Due, set_aside, trim_kept_logs, trim_old_logs};
 
 use crate::fixture::{Fixture, delivery, entry_of, eventually, files, group, key};
@@ -22,21 +22,30 @@ fn advance_of(disk: &Fixture, entry: Entry) -> Advance {
 
 #[test]
 fn a_large_delete_that_has_no_room_waits_for_its_attestation_and_then_copies_nothing() {
+    [24, 2].into_iter().for_each(check_delete_without_room);
+}
+
+fn check_delete_without_room(messages: i64) {
     let (cramped, roomy) = (Fixture::new(), Fixture::new());
-    for entry in (1..=24).map(|message| delivery(1, message, 900_000)) {
+    for entry in (1..=messages).map(|message| delivery(1, message, 900_000)) {
         [&cramped, &roomy].into_iter().for_each(|disk| disk.apply(1, entry.clone()));
     }
     cramped.store.set_reserve(ALL_ROOM);
-    let (mut advance, before) = (advance_of(&cramped, purge(1..=24)), cramped.checksum(1));
+    let (mut advance, before) = (advance_of(&cramped, purge(1..=messages)), cramped.checksum(1));
     let applied = roomy.store.advance(&advance, Effort::Long).unwrap();
-    assert!(matches!(applied.undo, Undo::Kept(20_000_000..)), "{:?}", applied.undo);
+    assert!(
+        matches!(applied.undo, Undo::Kept(bytes) if bytes >= messages as u64 * 900_000),
+        "{:?}",
+        applied.undo
+    );
 
-    for wrong in [None, Some(Confirmed { slot: Slot(25), ..Confirmed::default() })] {
+    let slot = applied.head.applied;
+    for wrong in [None, Some(Confirmed { slot, ..Confirmed::default() })] {
         advance.attested = wrong;
         assert_eq!(cramped.store.advance(&advance, Effort::Long).unwrap().undo, Undo::NoRoom(applied.digest));
         assert_eq!((cramped.checksum(1), undo_bytes(&cramped)), (before, 0));
     }
-    advance.attested = Some(Confirmed { slot: Slot(25), digest: applied.digest });
+    advance.attested = Some(Confirmed { slot, digest: applied.digest });
     assert_eq!(cramped.store.advance(&advance, Effort::Long).unwrap().outcomes, applied.outcomes);
     let cramped = cramped.reopen();
     assert_eq!((cramped.checksum(1), undo_bytes(&cramped)), (roomy.checksum(1), 0));
