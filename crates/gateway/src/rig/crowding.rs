@@ -68,3 +68,10 @@ fn a_starved_machine_fails_no_call_while_the_others_have_just_enough_room() {
     assert!(spans[1].done_per_second > 0.9 * OF_A_NODE * REGIONS as f64, "{spans:?}");
     assert!(spans.iter().all(|it| it.failed == 0), "{spans:?}");
 }
+
+#[test]
+#[should_panic(expected = "known issue 6600:")]
+fn known_issue_6600_a_starved_machine_holds_up_no_call_while_the_others_have_just_enough_room() {
+    let [_, during, _] = with_parts([0.4, 1.2, 1.2, 1.2, 1.2], false);
+    assert!(during.reads[1] < 300, "known issue 6600: {during:?}");
+}

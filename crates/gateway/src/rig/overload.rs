@@ -65,6 +65,19 @@ fn the_calls_that_are_served_are_quick_from_the_sixth_second_of_an_overload() {
     }
 }
 
+/// Nothing tells the retry of a read from a new one.
+#[test]
+#[should_panic(expected = "known issue 6602:")]
+fn known_issue_6602_calls_are_quick_five_seconds_after_an_overload_although_clients_try_again() {
+    at_one_node(async |rig| {
+        rig.record.are_failures_final.set(false);
+        rig.watch_at(5.0, 6).await;
+        rig.watch_at(0.65, 5).await;
+        let after = rig.watch_at(0.65, 2).await;
+        assert!(after.reads[0] < 50, "known issue 6602: {after:?}");
+    })
+}
+
 /// A refusal would take the node's time, and bring its client back at once.
 #[test]
 fn an_overloaded_node_is_sent_only_the_calls_that_it_serves() {

@@ -87,9 +87,9 @@ fn seventy_five_gateways_lose_no_call_when_one_region_of_a_hundred_and_eighty_no
 }
 
 /// The first gateway's access to the network carries only this part of its load for a while. All that it allows must be done,
-/// and quickly. No commit may end in doubt, and soon afterwards all must be as before.
-fn check_narrow_link(shape: Shape, rate: f64, part: f64, seconds: u64) {
-    Rig::run(0, shape, async |rig| {
+/// no commit may end in doubt, and soon afterwards all must be as before. Returns the median read.
+fn median_on_a_narrow_link(seed: u64, shape: Shape, rate: f64, part: f64, seconds: u64) -> u128 {
+    Rig::run(seed, shape, async |rig| {
         let _clients = rig.offer(0, rate);
         rig.watch(0..1, 2).await;
         let (access, need) = (&rig.gateways[0].access, rig.need().await);
@@ -98,10 +98,16 @@ fn check_narrow_link(shape: Shape, rate: f64, part: f64, seconds: u64) {
         access.narrow(Some(need.map(|it| it / 0.65)));
         rig.watch(0..1, 10).await;
         let after = rig.watch(0..1, 2).await;
-        assert!(narrow.done_per_second > 0.85 * rate * part && narrow.reads[0] <= 200, "{narrow:?}");
+        assert!(narrow.done_per_second > 0.85 * rate * part, "{narrow:?}");
         assert_eq!(narrow.in_doubt, 0);
         assert!(after.failed == 0 && after.reads[1] <= 200, "{after:?}");
+        narrow.reads[0]
     })
+}
+
+fn check_narrow_link(shape: Shape, rate: f64, part: f64, seconds: u64) {
+    let median = median_on_a_narrow_link(0, shape, rate, part, seconds);
+    assert!(median <= 200, "the median read has taken {median} ms");
 }
 
 /// Bug 6104.
@@ -120,6 +126,16 @@ fn so_is_one_that_the_links_to_many_nodes_share() {
 #[test]
 fn so_is_one_that_carries_only_a_fifth_of_the_load() {
     check_narrow_link(MEDIUM, 3000.0, 0.2, 6);
+}
+
+/// Many small windows can take each other's queue for their path.
+#[test]
+#[should_panic(expected = "known issue 2700:")]
+fn known_issue_2700_calls_are_always_quick_on_a_link_that_carries_only_a_fifth_of_the_load() {
+    for seed in 1..8 {
+        let median = median_on_a_narrow_link(seed, MEDIUM, 3000.0, 0.2, 6);
+        assert!(median <= 200, "known issue 2700: the median read has taken {median} ms");
+    }
 }
 
 /// Makes all of the first gateway's paths so much longer, which must fail no call. Returns by how many milliseconds the slower
