@@ -22,7 +22,7 @@ const WAIT_AT_NODE: Duration = Duration::from_millis(300);
 /// A retry's wait counts so many times. Retries therefore get only the room that new calls leave.
 const WEIGHT_OF_RETRIES: u32 = 20;
 const LEAST_CREDIT: f64 = 4.0;
-/// The oldest call goes first while all that wait would leave within this time, so a stall or a burst fails none.
+/// The oldest call goes first while all that wait would leave within this time, so a burst fails none.
 /// Beyond it some must fail. The newest then goes first, so that those which are served are served quickly.
 const BURST_AT_NODE: Duration = Duration::from_millis(2500);
 /// The same while the link is what they wait for. Reads wait there too, and a narrow link seldom widens.
@@ -159,11 +159,13 @@ impl Credits {
         &mut self.accounts.entry(flow.project).or_default().lines[flow.kind as usize]
     }
 
-    /// Whether a call may leave as far as the node goes. Unless it `has_its_turn`, it passes none of its flow.
+    /// Whether a call may leave as far as the node goes. At a full node it passes none of its flow, unless it `has_its_turn`.
     pub fn allow(&self, flow: Flow, has_its_turn: bool) -> bool {
         self.accounts.get(&flow.project).is_none_or(|account| {
             let line = &account.lines[flow.kind as usize];
-            account.of_all.is_left(0) && line.credit.is_left(0) && (has_its_turn || line.waiting.is_empty())
+            account.of_all.is_left(0)
+                && line.credit.is_left(0)
+                && (has_its_turn || !self.is_node_full || line.waiting.is_empty())
         })
     }
 
