@@ -76,11 +76,11 @@ The first version also used the trunk for two workers that had a beat. Four work
 
 ## Under faults
 
-These are single runs.
+The first two are single runs.
 
 - **One worker of four was held for 14 s** with `ptrace`, and it was the trunk's own. No operation failed, the latencies were those of `99eddadd`, and only that partition's links ended. They ended for their silent bulk connections, and no longer for a silent stream, but peers go by the missing pongs, as before.
 - **Two nodes of five had this change,** and three were `8ca22a63`'s, with TLS and four workers. No link ended, and no operation failed.
-- **The script of [bug 9301](../bugs/bug-9301-pings-keep-a-network-full.md)** passes. It sets its cap by what a healthy machine needs, which was 4,600 packets a second, where the report of `8ca22a63` had 7,500.
+- **The script of [bug 9301](../bugs/bug-9301-pings-keep-a-network-full.md)** passed three times, twice beside other changes. It sets its cap by what a healthy machine needs, which was about 4,700 packets a second, where the report of `8ca22a63` had 7,500.
 
 `packets_grow_with_the_peers_and_not_with_the_partitions_or_the_workers` counts the writes in virtual time, for up to 64 partitions on 32 workers.
 
