@@ -107,6 +107,8 @@ fn known_issue_11700_a_link_that_nearly_stalls_for_under_a_second_fails_no_call(
     at_one_node(async |rig| {
         let (_clients, access) = (rig.offer(0, 2000.0), &rig.gateways[0].access);
         let usual = rig.need().await.map(|it| it * 1.3);
+        access.narrow(Some(usual));
+        rig.watch(0..1, 2).await;
         access.narrow(Some([1e4; 2]));
         sleep(Duration::from_millis(800)).await;
         access.narrow(Some(usual));
