@@ -4,7 +4,7 @@
 
 **Found by** a test in the gateway's rig, which was written for [bug 6600](bug-6600-starved-machines-fail-more-calls.md).
 
-**How it showed.** A gateway's network carried 1.1 to 1.3 times its load of 2,000 calls a second, and only one node was alive. The network then carried next to nothing for a moment. After 0.5 s of that, no call failed. After 0.8 s, 2,400 to 3,600 did, although each had seconds left.
+**How it showed.** A gateway's network carried 1.1 times its load of 2,000 calls a second, and only one node was alive. The network then carried next to nothing for a moment. After 0.5 s of that, no call failed. After 0.8 s, 3,600 did, although each had seconds left. With 1.3 times the load before and after, none failed.
 
 **What we tried.** We blamed the order, since the newest waiting call always went first. But [letting the oldest go first](../speed/calls-wait-for-a-nodes-credit.md) changed none of these figures.
 

@@ -106,7 +106,7 @@ fn a_project_that_has_used_up_its_credit_takes_none_of_anothers() {
 fn known_issue_11700_a_link_that_nearly_stalls_for_under_a_second_fails_no_call() {
     at_one_node(async |rig| {
         let (_clients, access) = (rig.offer(0, 2000.0), &rig.gateways[0].access);
-        let usual = rig.need().await.map(|it| it * 1.3);
+        let usual = rig.need().await.map(|it| it * 1.1);
         access.narrow(Some(usual));
         rig.watch(0..1, 2).await;
         access.narrow(Some([1e4; 2]));
