@@ -7,4 +7,4 @@ The test usually passed because a silent link is closed after 5 s, which forgets
 
 **The fix.** Each reading is also compared with the oldest that is kept, which lies before the pause. No reading is dropped for a pong that has merely come late.
 
-**The test** is `a_ping_that_spans_a_standstill_does_not_hide_it`. Without the fix, it counts 7.2 s as seen.
+**The test** is `a_ping_that_spans_a_standstill_does_not_hide_it`. Without the fix, it counts 7.3 s as seen.

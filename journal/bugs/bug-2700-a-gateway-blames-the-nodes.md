@@ -37,3 +37,5 @@ The small case was run again on real processes: five nodes and a gateway, whose 
 Our first runs had throttled the nodes' links to each other too, and failed even at 70%. They were thrown away.
 
 **What that left.** A link still took all the calls of a quarter of a second, and of 1.5 s if few answers came.
+
+**A link that was opened while a queue stood** took that queue for its path. It [now begins with the path of the node's first link](../speed/calls-wait-for-a-nodes-credit.md), which `so_is_one_that_carries_only_a_fifth_of_the_load` shows. Many small windows can still take each other's queue for their path.

@@ -23,4 +23,4 @@ The last row was the price of [the credit](../network/send-only-on-credit.md), f
 **What is left.** No call failed in the rig even before, and the fix has not run on starved machines. So it is not shown that these were the causes of the failures.
 
 **The tests** are `a_gateway_that_loses_its_core_in_fits_holds_no_call_back` and `a_worker_that_has_idle_time_holds_no_commit_for_delays_that_links_may_have`.
-What is open has `known_issue_6600_a_starved_machine_fails_no_call_while_the_others_have_just_enough_room`. One machine there carries 40% of its calls and the others 120%, and about 250 calls of 180,000 fail.
+In `a_starved_machine_fails_no_call_while_the_others_have_just_enough_room`, one machine carries 40% of its calls and the others 120%, and about 250 calls of 180,000 failed. [Calls now wait for their node's credit](../speed/calls-wait-for-a-nodes-credit.md), or move, and none fails. The slowest still take a second, which `known_issue_6600_a_starved_machine_holds_up_no_call_while_the_others_have_just_enough_room` shows.

@@ -7,6 +7,8 @@
 **What [a search for the cause](../speed/beyond-saturation.md) found.** With a steeper rise of the load, the two versions did the same, and turning off the beats, the credit or the long waits changed nothing. Version 14 did recover more slowly, because of its retries. That is fixed.
 The counting for `quorate top` was [measured by itself](../speed/finding-the-cause-of-slow-calls.md) at 3.5% of the CPU. But [measured by thread](../speed/what-a-write-copies.md), compaction has 11 to 15 of the 17 to 19 µs that an operation had lost. Gateways have 2 to 3, and the workers none. [A quicker level of zstd](../storage/the-level-of-zstd.md) has since taken about a fifth off compaction.
 
-**What is left.** Far beyond saturation, both versions do only a half to four fifths of the saturated writes, and calls wait for seconds until an overload has lasted for about ten.
+**What is fixed.** Far beyond saturation, calls waited for seconds until an overload had lasted for about ten. [Calls now wait for their node's credit](../speed/calls-wait-for-a-nodes-credit.md). Those that are served are quick within six seconds, and over 90% of the saturated writes are done.
 
-**The tests** are `retries_leave_the_cores_queue_far_shorter_than_an_overload_does`, and the rig's `known_issue_6602_the_calls_that_are_served_are_quick_from_the_sixth_second_of_an_overload`.
+**What is left.** Calls stay slow for as long as clients repeat those that were refused.
+
+**The tests** are `retries_leave_the_cores_queue_far_shorter_than_an_overload_does`, and the rig's `the_calls_that_are_served_are_quick_from_the_sixth_second_of_an_overload` and `known_issue_6602_calls_are_quick_five_seconds_after_an_overload_although_clients_try_again`.
