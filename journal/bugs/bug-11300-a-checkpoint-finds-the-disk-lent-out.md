@@ -12,6 +12,6 @@
 
 **The fix.** The log and the checkpoints [claim their room](../storage/claims-on-the-last-room.md), and wait for what is lent. Copies of over 1 MB ask for room, if the disk has less than 1 GB to spare.
 
-**The tests** are `the_log_and_a_checkpoint_take_back_the_room_that_is_lent`, `a_compaction_gives_up_rather_than_touch_what_is_claimed`, and the case of two messages in `a_large_delete_that_has_no_room_waits_for_its_attestation_and_then_copies_nothing`. The tests of the cluster are unchanged.
+**The tests** are `the_log_and_a_checkpoint_take_back_the_room_that_is_lent`, `a_compaction_gives_up_rather_than_touch_what_is_claimed`, and the case of two messages in `a_large_delete_that_has_no_room_waits_for_its_attestation_and_then_copies_nothing`. Each fails without its part of the fix. The tests of the cluster are unchanged.
 
 **The cost.** Each frame of the log asks the file system for its free space, which takes 1 to 1.6 µs on a busy machine. With less than 1 GB to spare, an entry that replaces 1 to 16 MB is executed twice, or takes one more round trip if its copies do not fit. A replica that catches up on such a disk then applies one of those entries in each round trip.

@@ -37,7 +37,7 @@ These are runs of both `clients_fill_every_disk_*` tests, about half of each, wi
 | Before | Quiet | 18 | 12 MiB | 17 MiB |
 | Before | Busy | 19 | 16 MiB | 39 MiB |
 | After | Quiet | 12 | 46 MiB | 56 MiB |
-| After | Busy | 15 | 34 MiB | 59 MiB |
+| After | Busy | 28 | 34 MiB | 58 MiB |
 
 No run failed, before or after. The margin is not what the fix rests on, but it is now wider than the usual checkpoint. Tables in use reached at most 487 MiB in four runs, against 555 MiB in one run without the rule for copies.
 
