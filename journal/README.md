@@ -50,9 +50,11 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [A vote forecasts its digest](protocol/forecasts.md). How the votes that choose a slot came to confirm it too, with each entry executed once.
 - [What keeps a hot group from collapsing](protocol/hot-groups.md). What one proposer, batches and many slots in flight are each worth.
 - [A region holds a lease from its first read](protocol/lease-regions-on-the-first-read.md). Learning sooner, forgetting sooner, and not forgetting at an eviction.
+- [Lists leave out what the asker has](protocol/lists-leave-out-what-the-asker-has.md). After a reboot, hashes take the place of cursors. The lists get short, and no new rule of consensus is needed.
 - [One fence for a shard](protocol/one-fence-for-a-shard.md). After a reboot or a move, a shard makes the old incarnation's ballots void once, and its groups pay nothing.
 - [Only what differs](protocol/only-what-differs.md). Without the logs, a replica sends hashes of its rows, and gets pages that leave those rows out.
 - [Who should be a reader](protocol/readers.md). Which regions read locally, given that every write waits for them.
+- [Repair has a share](protocol/repair-has-a-share.md). Catching up gets half as many bytes as the live votes, however full the links and the cores are.
 - [Replicas notice when they differ, and repair themselves](protocol/replicas-that-differ.md). Noticing a wrong execution within seconds, and repairing it without losing a write.
 - [Returning over narrow links](protocol/returning-over-narrow-links.md). A node that comes back takes its region's calls although its pings are late, and catches up in small pieces.
 - [Returning to a full load](protocol/returning-to-a-full-load.md). Five reasons why a region that came back failed its clients.
@@ -138,6 +140,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Backups: images and entries, in a chain that any replica may continue](storage/backups.md). A backup holds images of groups and the entries after them. Each shard's files are created only if absent, so nobody is elected.
 - [Data beyond memory](storage/beyond-memory.md). What a store costs when its mailboxes do not fit, and what each remedy gained.
 - [Changing the backup's key](storage/changing-the-backups-key.md). A new key seals new files, and opens a file that holds all former keys. Each later part is marked with its key's number.
+- [Claims on the last room](storage/claims-on-the-last-room.md). The log and the checkpoints claim their room before they write, and wait for what compactions have borrowed. A compaction never touches a claim.
 - [Compaction gives way](storage/compaction-gives-way.md). A lower priority, fewer rewrites, and the limits that only terabytes reach.
 - [Staying under twice the live data](storage/disk-space.md). Staying under twice the live data.
 - [Fewer keys](storage/fewer-keys.md). Cost goes by the key, so a small group is one value.
@@ -163,6 +166,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [One sweep converts, bounds garbage and erases](storage/the-sweep.md)
 - [Version 15 begins](storage/version-15-begins.md)
 - [What an apply costs](storage/what-an-apply-costs.md). Execute once, keep undo steps in the record, and ask RocksDB less. It gained a fifth, and we had hoped for half.
+- [Young data](storage/young-data.md). Compaction rewrites young rows less often, and does not pack again what it has not changed. That saves a third to a half of its CPU under `mail`, and about an eighth with aged mailboxes. Cheaper packing saved nothing.
 
 ## The network and the client port
 
@@ -207,6 +211,8 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Beside etcd and Cassandra](speed/beside-etcd-and-cassandra.md). The last whole run of the comparison, on code without gateways.
 - [Beyond saturation](speed/beyond-saturation.md). No single change of version 14 explains bug 6602. Both versions lose writes to reads, refusals and calls that go abroad. Retries now get a shorter queue, and a worker with idle time holds no commits.
 - [Calls and votes share packets](speed/calls-and-votes-share-packets.md). Under load, a gateway's calls for one node take one link, and links write at most once in a beat (bug 6150).
+- [Calls go to their owners unparsed](speed/calls-go-to-their-owners-unparsed.md). The worker that holds a busy gateway's link only passes its calls on, and their reads are warm.
+- [Calls wait for a node's credit](speed/calls-wait-for-a-nodes-credit.md). Each answer already says how long it waited for admission, and that sizes a project's credit. Bursts fail almost nothing, and nodes refuse almost nothing. Reboots gained nothing, and there are more constants than before.
 - [Calls wait for a repair](speed/calls-wait-for-a-repair.md)
 - [Commits give way first](speed/commits-give-way-first.md). What a cluster does with twice the load that its cores carry, and with the backlog afterwards.
 - [Counting the steps of a write](speed/counting-the-steps-of-a-write.md). Which steps could still be dropped, and what each gave.
@@ -221,6 +227,8 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Large requests give way, before they are read](speed/large-requests-give-way.md). A flood of megabytes took small writes down with it.
 - [Many partitions](speed/many-partitions.md). Why three nodes a region with eight partitions cost twice as much, and two designs that did not help.
 - [One admission control](speed/one-admission-control.md). One table in place of eleven limiters, and a backlog that prolonged an overload.
+- [One connection for two machines](speed/one-connection-for-two-machines.md). A busy node's packets to its peers fell to a fifth. Pings were not the cost, and loopback shows no gain in CPU.
+- [One long window](speed/one-long-window.md). A node with several cores of work gathers for 4 ms. Waking workers for each other's calls halved a read's wait, but cost all that the longer window saves.
 - [One queue that admits by deadline](speed/one-queue-that-admits-by-deadline.md). A call waits if it will start in time, and is otherwise refused at once. A queue that keeps refusing gets short, and retries go last.
 - [One thread until it is busy, and a beat while CPU is short](speed/one-thread-until-it-is-busy.md). Waking fewer threads.
 - [Overload at `a621a51b`](speed/overload-at-a621a51b.md). An independent test compared the new admission, credit and fences with `b299f29f` on a quiet machine. Links, packets and waits have gained. Saturation, CPU and a flood's neighbours have lost.
@@ -241,6 +249,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [The mends on real machines](speed/the-mends-on-real-machines.md). At the peak's load for each machine, the mends of overload failed fewer operations in two pairs of runs and more in the third. The peak would still not fit, so it was not run again. A region returned to four million stale groups with few failures, and then hardly caught up.
 - [The node that outgrew its memory](speed/the-node-that-outgrew-its-memory.md). Why an overloaded node was killed at 1,400 MiB.
 - [The peak](speed/the-peak.md). 250,000 writes and 2 million reads a second, for 60 million users.
+- [The peak's rehearsal](speed/the-peaks-rehearsal.md)
 - [The protocol's CPU](speed/the-protocols-cpu.md). Half the instructions for a vote and a read, and fewer pings when idle.
 - [The protocol's share of a write](speed/the-protocols-share-of-a-write.md). Fewer packets and bytes, and why its CPU was left nearly as it is.
 - [The queue that nobody saw](speed/the-queue-that-nobody-saw.md). Why overload outlasted its cause.
@@ -252,6 +261,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [What a gateway costs](speed/what-a-gateway-costs.md). From 170 µs a call to 36, against a target of 30.
 - [What a write copies, and where version 14 lost its CPU](speed/what-a-write-copies.md)
 - [Two packets for each answer, a thread for each cold read, and what is left](speed/what-is-left-of-the-cpu.md). Fewer packets, cheaper cold reads, and why there is no vote log.
+- [What real machines spend](speed/what-real-machines-spend.md). Pings were not the cost. Eight workers that each woke 1,600 times a second were, and so was a hash that nobody had seen. Keeping freed memory gained nothing.
 - [What the comparison measured](speed/what-the-comparison-measured.md). Its most reads were of users that do not exist.
 - [What the new features cost those who do not use them](speed/what-the-features-cost-mail.md). `mail` before and after each of them.
 - [What the first fixes of version 14 cost](speed/what-the-first-fixes-of-version-14-cost.md). Mail shows no cost, `verify` takes 1.8 times as long, and some queries take 65 ms more during an outage.

@@ -960,3 +960,14 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 11200: every commit of Java's own HTTP client gets an error](bug-11200-every-commit-of-javas-own-client-gets-an-error.md)
 - [Bug 11201: a refused lookup is refused again for a minute](bug-11201-a-refused-lookup-is-refused-for-a-minute.md)
 - [Bug 11202: libcurl repeats a commit on a shared connection](bug-11202-libcurl-repeats-a-commit-on-a-shared-connection.md)
+- [Bug 11300: a checkpoint finds the disk lent out](bug-11300-a-checkpoint-finds-the-disk-lent-out.md)
+- [Bug 11301: a paused copy keeps its source's disk full](bug-11301-a-paused-copy-keeps-its-sources-disk-full.md)
+- [Bug 11700: a short stall of a nearly full link fails calls](bug-11700-a-short-stall-of-a-nearly-full-link-fails-calls.md)
+- [Bug 11701: a starved node keeps its calls while a region is out](bug-11701-a-starved-node-keeps-its-calls-while-a-region-is-out.md)
+- [Bug 11702: large commits fail in every burst](bug-11702-large-commits-fail-in-every-burst.md)
+- [Bug 11703: a decoded call is refused for memory](bug-11703-a-decoded-call-is-refused-for-memory.md)
+- [Bug 11704: a ping that spans a pause hides it, and a snapshot read goes backwards](bug-11704-a-ping-that-spans-a-pause-hides-it.md)
+- [Bug 11800: a reboot lists every group](bug-11800-a-reboot-lists-every-group.md)
+- [Bug 11801: the leader's region starves at a busy entity](bug-11801-the-leaders-region-starves-at-a-busy-entity.md)
+- [Bug 11802: changes of leases pass commits on full links](bug-11802-changes-of-leases-pass-commits-on-full-links.md)
+- [Bug 12000: a cut shows a transaction a later commit alone](bug-12000-a-cut-shows-a-transaction-a-later-commit-alone.md)
