@@ -9,6 +9,15 @@
 #[path = "../../crates/storage/src/engine"]
 mod engine {
     pub mod layout;
+
+    pub struct Engine;
+    pub struct Claim;
+
+    impl Engine {
+        pub fn claim(&self, _: u64) -> Claim {
+            Claim
+        }
+    }
 }
 #[path = "../../crates/storage/src/transfer/page.rs"]
 mod page;
@@ -147,7 +156,7 @@ fn read_damaged_log(damage: &[u8]) {
     let mut states = BTreeMap::from([1, 2].map(|byte| (GroupId([byte; 16]), State::default())));
     let log = VoteLog::new(SegmentLog::open(folder.path()).unwrap(), 1, 1, 64 << 10);
     log.begin_after(0).unwrap();
-    let (cut, mut positions) = (log.sync_at_cut(|cut| cut()).unwrap(), Vec::new());
+    let (cut, mut positions) = (log.sync_at_cut(&engine::Engine, |cut| cut()).unwrap(), Vec::new());
     for slot in (1..=SLOTS).map(Slot) {
         for (&group, state) in &mut states {
             let (digest_before, earlier) = (Digest::default(), state.pointers);
@@ -174,7 +183,7 @@ fn read_damaged_log(damage: &[u8]) {
             state.head.applied = slot;
         }
         if slot.0.is_multiple_of(SLOTS_PER_FRAME) {
-            log.sync().unwrap();
+            log.sync(&engine::Engine).unwrap();
         }
     }
 

@@ -46,7 +46,7 @@ fn log(mut fragments: &[u8]) -> Vec<u8> {
     while let Some((&length, rest)) = fragments.split_first()
         && let Some((fragment, rest)) = rest.split_at_checked(usize::from(length) + 1)
     {
-        let checksum = crc32c::crc32c(fragment).rotate_right(15).wrapping_add(0xa282_ead8);
+        let checksum = crc_fast::crc32_iscsi(fragment).rotate_right(15).wrapping_add(0xa282_ead8);
         file.extend([&checksum.to_le_bytes()[..], &[length, 0], fragment].concat());
         fragments = rest;
     }

@@ -255,7 +255,7 @@ impl Class {
                 ..large
             },
             Class::LargeCall => at_once(bytes(max_request_bytes)),
-            // This outlasts a burst, although the router may try another region meanwhile.
+            // A longer wait would make the router try another region as well.
             Class::LargeCommit => Rules { max_wait: Some(Duration::from_millis(2500)), ..large },
             // One project must be able to hold the 32 MiB that an aggregation may gather.
             Class::Reply => at_once(bytes(mib(128).max(64 * MIB))),
