@@ -249,7 +249,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [The mends on real machines](speed/the-mends-on-real-machines.md). At the peak's load for each machine, the mends of overload failed fewer operations in two pairs of runs and more in the third. The peak would still not fit, so it was not run again. A region returned to four million stale groups with few failures, and then hardly caught up.
 - [The node that outgrew its memory](speed/the-node-that-outgrew-its-memory.md). Why an overloaded node was killed at 1,400 MiB.
 - [The peak](speed/the-peak.md). 250,000 writes and 2 million reads a second, for 60 million users.
-- [The peak's rehearsal](speed/the-peaks-rehearsal.md)
+- [The peak's rehearsal](speed/the-peaks-rehearsal.md). Whole servers take 0.88 to 0.93 of the CPU that `8ca22a63` takes, where the aim is 0.6. The tail is shorter, but still too long. A region's return failed between 2 and 47,000 operations, and may have become worse. So the peak was not run.
 - [The protocol's CPU](speed/the-protocols-cpu.md). Half the instructions for a vote and a read, and fewer pings when idle.
 - [The protocol's share of a write](speed/the-protocols-share-of-a-write.md). Fewer packets and bytes, and why its CPU was left nearly as it is.
 - [The queue that nobody saw](speed/the-queue-that-nobody-saw.md). Why overload outlasted its cause.

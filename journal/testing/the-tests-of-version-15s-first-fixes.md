@@ -47,6 +47,10 @@ Two failures showed when the suite first ran on the merged fixes. The test of th
 
 ## Leads that nobody has followed
 
+- After a node has restarted, a `Rollback` of its provisional transaction got `OK` through a gateway whose token does not ask for provisional reads. The node judges by the caller's token. It was seen once, and the reads were true.
+- By reading, each frame of the log can wait 30 s for its claim if under 4 MiB are free and a reader holds a deleted table.
+- By reading, a stop of the whole cluster counts as a leap for expiry, so one clock that falls back into it could hold expiry back.
+- A single overloaded `quorate serve` refuses large commits with the limit `links`, although it has none.
 - A copy waits for room even if its node's vote is needed, which could block deletes too.
 - A restarted node with a fast clock may briefly hear only fast clocks, and then expire entities early.
 - S3's error text reaches the logs and `backup status` unfiltered, even if it echoes a session token.
