@@ -242,6 +242,7 @@ All entries follow, by subject. Older ones say "seat" for a replica, "standing" 
 - [Results at 1380228e, beside older versions, MongoDB and etcd](speed/results-at-1380228e.md). The runs behind the manual's one table.
 - [Results at `158d1128`](speed/results-at-158d1128.md). An independent test compared version 14's code with `b299f29f` on a quiet machine. Hot groups, cuts, declared indexes and the feed meet most of their targets. Heavy overload, reboots at high load and a slow region do not.
 - [Results of version 14](speed/results-of-version-14.md). The runs behind the manual's table. Version 14 serves 1.4 times the reads of the last release, and no more writes. Most targets for faults under heavy load are still missed.
+- [Results of version 15](speed/results-of-version-15.md). Version 15 beside version 14 on one machine. It recovers from overload sooner, and takes up to a tenth less CPU under a heavy load. With its data in memory it saturates at about the same load, and on a disk at a lower one.
 - [Results up to `c64d4c4`](speed/results-up-to-c64d4c4.md). Every benchmark run from the baseline to that commit, with its misses.
 - [Results with gateways, beside c64d4c4](speed/results-with-gateways.md). Latency under rising load, and part of a comparison with other stores.
 - [The build for releases](speed/the-build-for-releases.md). Link-time optimization and a profile, which help where no one function is hot.

@@ -971,3 +971,5 @@ Those that are open are the [known issues](../../docs/known-issues.md). `make jo
 - [Bug 11801: the leader's region starves at a busy entity](bug-11801-the-leaders-region-starves-at-a-busy-entity.md)
 - [Bug 11802: changes of leases pass commits on full links](bug-11802-changes-of-leases-pass-commits-on-full-links.md)
 - [Bug 12000: a cut shows a transaction a later commit alone](bug-12000-a-cut-shows-a-transaction-a-later-commit-alone.md)
+- [Bug 12100: version 15 saturates earlier on a shared disk](bug-12100-version-15-saturates-earlier-on-a-shared-disk.md)
+- [Bug 12101: mailboxes are imported more slowly](bug-12101-mailboxes-are-imported-more-slowly.md)
