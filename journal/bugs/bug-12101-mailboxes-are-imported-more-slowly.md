@@ -8,4 +8,6 @@
 
 **The cause** is not known. One run of `118e7187`, which lacks the claims on room and the gateways' credit, imported 10,162.
 
+**It may be noise.** The script's input is not seeded. Five further inputs were imported at 7,688 to 12,364 entities a second, and taking out the gathering, the longer window or the relay changed no input's rate by a fifth. The next comparison should give both versions the same file.
+
 **No test shows it,** since speed is not tested.
