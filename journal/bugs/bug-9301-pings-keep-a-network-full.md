@@ -27,3 +27,10 @@ These are single runs on six cores of a busy machine. [The entry on repairs](../
 **The test** is `leases_return_under_load_after_the_machines_have_been_short_of_packets`, in the simulator, whose new fault `ration` gives each machine one queue.
 
 **The cost.** Behind a queue, a barrier waits for up to half of the queue's length, where it waited for a quarter. A lease on a full link lapses at a queue that is up to 250 ms shorter than before. Nothing changes while pongs are prompt.
+
+## What is left
+
+**The case fails again at `39b74562`, on a narrower network.** The script holds each machine to about what the build's own load needs. [Shared connections](../speed/one-connection-for-two-machines.md) have brought that from 7,600 packets a second down to 4,700, and the little that is left cannot give way.
+On that network, 59, 75 and 98% of the writes were done, where 80% must be. With about 7,500 packets, the same build did 98, 100 and 100%. `4e42fd93`, which has no credit, did 53% on the narrow one, and `99eddadd` did 98% on the wide one.
+
+So no network is known to have become worse, but a nearly full one can still keep its leases away. We did not trace what fills it then. That is listed as bug 6930, and no test shows it.
